@@ -8,24 +8,37 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 var errLineCut = errors.New("the output blocked after a signal, so its last line may be incomplete")
 
 // writeLines writes chunks, each of which has whole lines. If they still block outputGracePeriod after interrupted is closed,
 // it returns context.Canceled between two chunks, or else errLineCut. chunks must then not be reused.
-func writeLines(interrupted <-chan struct{}, output io.Writer, chunks ...[]byte) error {
-	var mutex sync.Mutex
-	var pending []byte
-	var isStopped bool
-	startChunk := func(chunk []byte) bool {
-		mutex.Lock()
-		defer mutex.Unlock()
-		pending = chunk
-		return !isStopped
-	}
+// writtenCount is the number of chunks whose write has succeeded.
+func writeLines(interrupted <-chan struct{}, output io.Writer, chunks ...[]byte) (writtenCount int, err error) {
+	writer := chunkWriter{output: output}
 	result := make(chan error, 1)
-	go func() { result <- writeChunks(output, chunks, startChunk) }()
+	go func() { result <- writer.writeChunks(chunks) }()
+	err = writer.waitForResult(interrupted, result)
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.writtenCount, err
+}
+
+// chunkWriter is the state that writeLines shares with the goroutine that writes.
+type chunkWriter struct {
+	output io.Writer
+
+	mutex sync.Mutex
+	// pending is the chunk whose write has started and not yet succeeded, or nil.
+	pending      []byte
+	writtenCount int
+	isStopped    bool
+}
+
+func (w *chunkWriter) waitForResult(interrupted <-chan struct{}, result <-chan error) error {
 	select {
 	case err := <-result:
 		return err
@@ -36,32 +49,66 @@ func writeLines(interrupted <-chan struct{}, output io.Writer, chunks ...[]byte)
 		return err
 	case <-time.After(outputGracePeriod):
 	}
-	_, mode := inspectFile(output)
-	mutex.Lock()
-	isStopped = true
-	isAtomic := mode == os.ModeNamedPipe && len(pending) <= atomicWriteBytes
-	mutex.Unlock()
-	if isAtomic {
+	_, mode := inspectFile(w.output)
+	w.mutex.Lock()
+	w.isStopped = true
+	pending := w.pending
+	w.mutex.Unlock()
+	timeout, timeoutErr := lineCompletionTimeout, errLineCut
+	if pending == nil {
 		return context.Canceled
+	} else if mode == os.ModeNamedPipe && len(pending) <= atomicWriteBytes {
+		// The pipe had room for this write, so it blocks only if another process has filled the pipe.
+		timeout, timeoutErr = outputGracePeriod, context.Canceled
 	}
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(lineCompletionTimeout):
-		return errLineCut
+	case <-time.After(timeout):
+		return timeoutErr
 	}
 }
 
-func writeChunks(output io.Writer, chunks [][]byte, startChunk func([]byte) bool) error {
+func (w *chunkWriter) writeChunks(chunks [][]byte) error {
+	file, mode := inspectFile(w.output)
 	for _, chunk := range chunks {
-		if !startChunk(chunk) {
+		// A blocked write cannot be canceled, and could succeed after writeLines has returned its count.
+		if mode == os.ModeNamedPipe && len(chunk) <= atomicWriteBytes {
+			waitUntilWritable(file)
+		}
+		w.mutex.Lock()
+		w.pending = chunk
+		isStopped := w.isStopped
+		w.mutex.Unlock()
+		if isStopped {
 			return context.Canceled
 		}
-		if count, err := output.Write(chunk); err != nil {
-			return errors.Join(err, removePartialWrite(output, int64(count)))
+		if count, err := w.output.Write(chunk); err != nil {
+			return errors.Join(err, removePartialWrite(w.output, int64(count)))
 		}
+		w.mutex.Lock()
+		w.pending, w.writtenCount = nil, w.writtenCount+1
+		w.mutex.Unlock()
 	}
 	return nil
+}
+
+// waitUntilWritable also returns if the pipe has no reader or the poll fails. The next write reports that.
+func waitUntilWritable(pipe *os.File) {
+	connection, err := pipe.SyscallConn()
+	if err != nil {
+		return
+	}
+	descriptor := int32(-1)
+	// The poll runs outside Control, where it would block Close.
+	if connection.Control(func(fd uintptr) { descriptor = int32(fd) }) != nil {
+		return
+	}
+	for {
+		if _, err := unix.Poll([]unix.PollFd{{Fd: descriptor, Events: unix.POLLOUT}}, -1); !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
 }
 
 // removePartialWrite truncates the last byteCount bytes of a regular file, unless other bytes follow them.

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"io"
 
 	"github.com/quorlog/quorlog/client"
@@ -33,6 +35,7 @@ func (p *recordPrinter) printRecords(records []client.Record) error {
 	p.buffer = p.buffer[:0]
 	_, mode := inspectFile(p.output)
 	var chunks [][]byte
+	var chunkEndOffsets []client.Offset
 	chunkStart := 0
 	for i := range records {
 		lineStart := len(p.buffer)
@@ -45,13 +48,19 @@ func (p *recordPrinter) printRecords(records []client.Record) error {
 		// A signal can end the output between two chunks without cutting an event.
 		if !mode.IsRegular() && len(p.buffer)-chunkStart > atomicWriteBytes && lineStart > chunkStart {
 			chunks, chunkStart = append(chunks, p.buffer[chunkStart:lineStart]), lineStart
+			chunkEndOffsets = append(chunkEndOffsets, records[i-1].Offset+1)
 		}
 	}
-	if err := writeLines(p.interrupted, p.output, append(chunks, p.buffer[chunkStart:])...); err != nil {
+	chunks, chunkEndOffsets = append(chunks, p.buffer[chunkStart:]), append(chunkEndOffsets, records[len(records)-1].Offset+1)
+	writtenCount, err := writeLines(p.interrupted, p.output, chunks...)
+	// After a failed write, the consumer may never read the earlier chunks.
+	if writtenCount > 0 && (err == nil || errors.Is(err, context.Canceled) || errors.Is(err, errLineCut)) {
+		p.nextOffset = chunkEndOffsets[writtenCount-1]
+	}
+	if err != nil {
 		return err
 	}
 	p.remainingCount -= uint64(len(records))
-	p.nextOffset = records[len(records)-1].Offset + 1
 	return nil
 }
 

@@ -35,7 +35,7 @@ func Run(arguments []string) int {
 	if command.Name() == "serve" {
 		stop() // A failed member must exit also while its log's destination blocks.
 	}
-	_ = writeLines(ctx.Done(), os.Stderr, fmt.Appendln(nil, "quorlog:", escapeLines(err.Error()))) // The exit code remains.
+	_, _ = writeLines(ctx.Done(), os.Stderr, fmt.Appendln(nil, "quorlog:", escapeLines(err.Error()))) // The exit code remains.
 	if errors.Is(err, errNoQuorum) {
 		return exitNoQuorum
 	}

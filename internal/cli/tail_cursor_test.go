@@ -87,3 +87,25 @@ func TestSignalEndsAWriteToAFullPipeBetweenEventsOrSaysThatItDidNot(t *testing.T
 		}
 	}
 }
+
+func TestResumeOffsetFollowsTheLastEventInAFullPipe(t *testing.T) {
+	const dataBytes, offsetStep = 99, 2
+	interrupted := make(chan struct{})
+	close(interrupted)
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	records := make([]client.Record, 20_000)
+	for i := range records {
+		records[i].Offset, records[i].Data = client.Offset(offsetStep*(i+1)-1), make([]byte, dataBytes)
+	}
+	printer := recordPrinter{output: writer, interrupted: interrupted, format: formatRaw, remainingCount: math.MaxUint64}
+	err = printer.printRecords(records)
+	writer.Close()
+	expected := client.Offset(offsetStep * len(requireValue(io.ReadAll(reader))) / (dataBytes + 1))
+	if !errors.Is(err, context.Canceled) || printer.nextOffset != expected {
+		t.Errorf("nextOffset is %d with error %v, expected %d with context.Canceled", printer.nextOffset, err, expected)
+	}
+}
