@@ -59,6 +59,9 @@ type TailRequest struct {
 	// Until, unless zero, ends the iteration before the first event whose timestamp is not before it.
 	Until  time.Time
 	Filter Filter
+	// RequiresProgress is for a range that has already committed. Idle pages, and servers that state that they have
+	// no leader, then do not extend the retries beyond Config.Timeout.
+	RequiresProgress bool
 }
 
 // TailRange is [Client.TailFiltered] between two times. With request.Until, the iteration ends
@@ -83,7 +86,8 @@ type tail struct {
 	client  *Client
 	deliver func(tailPage) error
 	// request.From is the offset after the last delivered page.
-	request ReadRequest
+	request          ReadRequest
+	requiresProgress bool
 	// deadline is when retries stop. It counts from the end of the last attempt that got a page or reached a member without a leader.
 	deadline time.Time
 	delays   retrySchedule
@@ -103,7 +107,7 @@ func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func
 	if err != nil {
 		return err
 	}
-	t := tail{client: c, request: request, deliver: deliver, deadline: time.Now().Add(c.timeout)}
+	t := tail{client: c, request: request, requiresProgress: selected.RequiresProgress, deliver: deliver, deadline: time.Now().Add(c.timeout)}
 	for c.getStopReason(ctx) == nil {
 		leaderlessHandshakeCount := c.servers.leaderlessHandshakeCount.Load()
 		connectCtx, cancel := context.WithDeadline(ctx, t.deadline)
@@ -124,7 +128,7 @@ func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func
 			break
 		}
 		// The tail outlasts a loss of the quorum and a search among partitioned members, also restarted ones, which send no page.
-		if c.servers.leaderlessHandshakeCount.Load() != leaderlessHandshakeCount {
+		if !t.requiresProgress && c.servers.leaderlessHandshakeCount.Load() != leaderlessHandshakeCount {
 			t.deadline = time.Now().Add(c.timeout)
 		} else if problem.IsArchiveFailure(err) {
 			t.recordArchiveFailure()
@@ -165,7 +169,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 		case <-done:
 		}
 	})
-	hasReceivedPage := false
+	hasReceivedPage, startOffset := false, t.request.From
 	for err == nil {
 		select {
 		case received := <-results:
@@ -177,7 +181,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 			err = ctx.Err()
 		}
 	}
-	if hasReceivedPage {
+	if hasReceivedPage && (!t.requiresProgress || t.request.From != startOffset) {
 		t.deadline, t.delays = time.Now().Add(t.client.timeout), retrySchedule{limit: minRetryDelay}
 	}
 	return err

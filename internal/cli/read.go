@@ -136,7 +136,7 @@ func printLog(ctx context.Context, cluster *client.Client, request client.ReadRe
 	if isDone, err := printPage(first); err != nil || isDone {
 		return err
 	}
-	remainder := client.TailRequest{From: first.NextOffset, Until: request.Until, Filter: request.Filter}
+	remainder := client.TailRequest{From: first.NextOffset, Until: request.Until, Filter: request.Filter, RequiresProgress: true}
 	if first.RepeatSince {
 		// Events before Since may commit at NextOffset, so it is no position to continue or resume at.
 		remainder.From, remainder.Since, printer.nextOffset = 0, request.Since, 0
