@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -97,11 +98,23 @@ func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferr
 
 // connectForRole opens a data session to the best server for requests that suit preferredRole.
 func (s *serverSet) connectForRole(ctx context.Context, preferredRole Role) (*session, error) {
+	var hasNoQuorumAnswer, hasPermanentFailure atomic.Bool
 	open := func(ctx context.Context, address string) (*session, error) {
-		return s.openDataSession(ctx, address, preferredRole, 0)
+		opened, err := s.openDataSession(ctx, address, preferredRole, 0)
+		if errors.Is(err, ErrNoQuorum) {
+			hasNoQuorumAnswer.Store(true)
+		} else if err != nil && !isRetryable(err) {
+			hasPermanentFailure.Store(true)
+		}
+		return opened, err
 	}
 	candidates := s.listCandidates(preferredRole)
 	opened, err := s.connectToFirst(ctx, candidates, open)
+	// A restarted member that has reached no voter fails the handshake. That counts only if no other server
+	// has accepted or rejected this client, so that it hides none of their errors.
+	if err != nil && hasNoQuorumAnswer.Load() && !hasPermanentFailure.Load() && !s.identity.ClusterID().IsZero() {
+		s.leaderlessHandshakeCount.Add(1)
+	}
 	if errors.Is(err, errFollower) {
 		// The follower has named other members.
 		return s.connectToFirst(ctx, s.listCandidates(preferredRole), open)

@@ -75,7 +75,8 @@ type serverSet struct {
 	identity transport.Identity
 	resolver transport.Resolver
 	counters counters
-	// leaderlessHandshakeCount counts the handshakes with members of the cluster that followed no leader.
+	// leaderlessHandshakeCount counts the handshakes with members of the cluster that followed no leader,
+	// and the failed connection races in which a member answered no_quorum.
 	leaderlessHandshakeCount atomic.Uint64
 
 	mutex sync.Mutex
