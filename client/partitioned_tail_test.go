@@ -112,3 +112,40 @@ func TestWaitForOffsetOutlastsOnlyTheLackOfALeader(t *testing.T) {
 		})
 	}
 }
+
+func TestTailThatRequiresProgressTimesOutWhileAMemberHasNoLeader(t *testing.T) {
+	t.Parallel()
+	for _, sendsIdlePage := range []bool{true, false} {
+		backend := servicetest.FillLog(t, 1, 1, 1).NewBackend()
+		backend.Reader = &partitionedReader{Reader: backend.Reader, sendsIdlePage: sendsIdlePage, outageDuration: time.Hour}
+		cluster := newClient(t, client.Config{Timeout: time.Second}, startServerWithOrigin(t, backend, nil).address)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		for _, err := range cluster.TailRange(ctx, client.TailRequest{RequiresProgress: true}) {
+			if err == nil || ctx.Err() != nil {
+				t.Fatalf("with sendsIdlePage %t, the tail yielded error %v with context error %v, expected it to end after Config.Timeout", sendsIdlePage, err, ctx.Err())
+			}
+		}
+	}
+}
+
+// blockedReader answers no read before endTime, whatever the read's deadline.
+type blockedReader struct {
+	service.Reader
+	endTime time.Time
+}
+
+func (r blockedReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	time.Sleep(time.Until(r.endTime))
+	return r.Reader.Read(ctx, request)
+}
+
+func TestWaitForOffsetRepeatsAReadThatTimedOutWithoutARetry(t *testing.T) {
+	t.Parallel()
+	const timeout = time.Second
+	backend := servicetest.FillLog(t, 1, 1, 1).NewBackend()
+	backend.Reader = blockedReader{backend.Reader, time.Now().Add(service.DefaultTimeout + 2*timeout)}
+	cluster := newClient(t, client.Config{Timeout: timeout}, startServerWithOrigin(t, backend, &service.Origin{}).address)
+	_, err := cluster.WaitForOffset(t.Context(), time.Unix(1, 0))
+	expectError(t, err, nil)
+}

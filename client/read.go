@@ -96,17 +96,25 @@ func (c *Client) waitForStart(ctx context.Context, request ReadRequest) (Offset,
 	// A zero Since selects offset 0, which is also the first event that is not before it.
 	request.Limit, request.Wait, request.Consistency = 1, service.DefaultTimeout, ConsistencyFollower
 	request, err := request.Normalize()
+	wasRepeated := false
 	for err == nil {
 		retryTime := time.Now().Add(maxReplyMargin)
 		leaderlessHandshakeCount, hasArchiveFailed := c.servers.leaderlessHandshakeCount.Load(), false
 		var page service.Page
-		page, err = c.readPageWithObserver(ctx, request, func(err error) { hasArchiveFailed = hasArchiveFailed || problem.IsArchiveFailure(err) })
+		attemptCount := 0
+		page, err = c.readPageWithObserver(ctx, request, func(err error) {
+			attemptCount++
+			hasArchiveFailed = hasArchiveFailed || problem.IsArchiveFailure(err)
+		})
 		if page.From < page.NextOffset || page.IsUntilReached {
 			return page.From, nil
 		}
 		// The wait outlasts a loss of the quorum, as a tail does. If ctx has a deadline, the read has already retried until then.
 		_, hasDeadline := ctx.Deadline()
-		if !hasDeadline && !hasArchiveFailed && errors.Is(err, context.DeadlineExceeded) && c.servers.leaderlessHandshakeCount.Load() != leaderlessHandshakeCount {
+		mayContinue := !hasDeadline && !hasArchiveFailed && errors.Is(err, context.DeadlineExceeded)
+		// A read that timed out before any retry, as when this process was suspended, is repeated once.
+		wasRepeated = mayContinue && attemptCount <= 1 && !wasRepeated
+		if wasRepeated || mayContinue && c.servers.leaderlessHandshakeCount.Load() != leaderlessHandshakeCount {
 			err = nil
 		}
 		if err == nil {
