@@ -56,3 +56,17 @@ The same method, five times each, with `scripts/measure-waits --duration=12s ove
 | Worst wait, s | 4.1, 3.4, 4.2, 2.6, 3.1 | 4.7, 12.0, 7.1, 7.0, 6.9 |
 
 The ranges of the worst wait do not overlap, so the fixes have made the wait in this overload longer. Which of them did is unknown. [hang-160](hang-160-overload-burst.md) stays open.
+
+## Steady load and failover at the end
+
+The same method and commands, three times each. Every run was verified, and no append failed. Each killed leader caused one election, and no pause or stall caused any.
+
+| Figure, in ms | v0.2.0 | `febe7d8` |
+|---|---|---|
+| p99 | 9.0, 7.8, 7.5 | 10.6, 9.2, 10.0 |
+| Worst wait, `leader-killed` | 207, 130, 124 | 100, 143, 104 |
+| Longest gap between acknowledgements, the same | 51, 48, 52 | 40, 66, 41 |
+| Worst wait, `leader-pauses-once` | 1,035, 1,017, 1,030 | 1,156, 1,049, 1,161 |
+| Worst wait, `leader-fsync-stalls` | 39, 37, 40 | 39, 33, 66 |
+
+The fixes add about 2 ms to the p99, and 30 to 130 ms to the wait beside a paused leader. The ranges of both figures do not overlap.
