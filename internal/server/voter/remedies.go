@@ -124,6 +124,16 @@ func (c *consensus) findRemedyLocked(waitReason raft.WaitReason) (found remedy, 
 	return found, exists
 }
 
+// listAbsentVotersLocked returns the voters of missing whose handshake has shown no mismatch.
+func (c *consensus) listAbsentVotersLocked(missing []raft.VoterID) (absentIDs []raft.VoterID) {
+	for _, id := range missing {
+		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch == nil || errors.Is(mismatch, errPeerHistoryUnknown) {
+			absentIDs = append(absentIDs, id)
+		}
+	}
+	return absentIDs
+}
+
 // describeWaitLocked returns the warning for remedy. One that has a noneMissingText does not advise starting a voter that runs.
 func (c *consensus) describeWaitLocked(remedy remedy, absentIDs []raft.VoterID) string {
 	var names []string
@@ -159,7 +169,7 @@ func (q *takeoverQuestions) consumeChange(waitReason raft.WaitReason) bool {
 func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 	c := r.consensus
 	c.applyInput(func(clock.Instant) {
-		waitReason, _ := c.replica.FindWaitReason()
+		waitReason, missing := c.replica.FindWaitReason()
 		switch remedy, _ := c.findRemedyLocked(waitReason); {
 		case attestation == "" || attestation != remedy.attestation:
 			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.names[c.self], attestation)
@@ -167,7 +177,7 @@ func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 		case attestation == service.AttestTakeover:
 			if r.takeoverQuestions.consumeChange(waitReason) {
 				err = problem.Errorf(problem.InvalidRequest, "%s has changed its question since an earlier status, so the takeover was not applied; "+
-					"repeat it only if it answers this warning: %s", c.names[c.self], c.describeWaitLocked(remedy, nil))
+					"repeat it only if it answers this warning: %s", c.names[c.self], c.describeWaitLocked(remedy, c.listAbsentVotersLocked(missing)))
 				return
 			}
 			c.replica.AttestTakeover()

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -91,12 +90,9 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 		status.State = service.StateReplica
 	}
 	waitReason, missing := c.replica.FindWaitReason()
-	var absentIDs []raft.VoterID
+	absentIDs := c.listAbsentVotersLocked(missing)
 	for _, id := range missing {
 		status.WaitingFor = append(status.WaitingFor, c.names[id])
-		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch == nil || errors.Is(mismatch, errPeerHistoryUnknown) {
-			absentIDs = append(absentIDs, id)
-		}
 	}
 	// A voter with a mismatch is running already, and has its own warning below.
 	if remedy, exists := c.findRemedyLocked(waitReason); exists && (len(absentIDs) > 0 || len(missing) == 0) {

@@ -1,0 +1,8 @@
+# promise-491: The refusal of a takeover said that all other voters answer
+
+- **Found by:** An independent model tester, in the fix of [loss-400](loss-400-takeover-answers-changed-question.md).
+- **Symptom:** With two voters down, the status advised starting them, and the refusal of a `--take-over` said "all other voters answer".
+- **Cause:** `Attest` built the warning without the missing voters.
+- **Fix:** The refusal and the status use the same list of absent voters.
+- **Cost:** None.
+- **Tests:** The case `refused_takeover_misquotes_warning`.
