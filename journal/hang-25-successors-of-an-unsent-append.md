@@ -12,4 +12,5 @@
   Every receipt matched the log, and the case now checks that. A `Producer` does not use the client's late receipts.
 - **Cost:** Such successors get `overloaded` at once, where they got `predecessor_missing` at their deadlines. None of them was sent.
   If an append inside the span was sent after all, its successors are refused until it is acknowledged.
+  Resends must come in sequence order, which those of Kafka producers with `acks=0` did not: see [loss-480](loss-480-unordered-resends-behind-a-chain-gap.md).
 - **Tests:** `TestSuccessorsOfAnUnsentAppendAreRefusedUntilItIsResent`, `TestNewAppendIsRefusedUntilAllUnsentPredecessorsAreResent`, and the case `producer_above_client_window_stalls`.

@@ -1,8 +1,11 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/backoff"
@@ -28,9 +31,57 @@ const (
 // overloadBackoff separates the attempts of an append. Min is also the interval of the attempts to reserve memory.
 var overloadBackoff = backoff.Policy{Min: 10 * time.Millisecond, Max: 250 * time.Millisecond}
 
-// retryingAppend is an append of a producer with acks=0 and without idempotence. The chain keeps its retries in order.
+// retryQueue resends the refused appends of one run in sequence order, with one timer. In any other order, the
+// forwarder would refuse them again, or the leader would hold them while they fill the client's window.
+type retryQueue struct {
+	// sendMutex keeps a new append from overtaking a resend. Callbacks never take it, because they may run within startAttempt.
+	sendMutex sync.Mutex
+
+	mutex sync.Mutex
+	// appends is empty unless a call of resendAppends is scheduled.
+	appends []*retryingAppend
+}
+
+// submitAppend starts a new append, or queues it behind its refused predecessors.
+func (q *retryQueue) submitAppend(a *retryingAppend) {
+	q.sendMutex.Lock()
+	defer q.sendMutex.Unlock()
+	q.mutex.Lock()
+	isQueued := len(q.appends) > 0
+	if isQueued {
+		q.appends = append(q.appends, a)
+	}
+	q.mutex.Unlock()
+	if !isQueued {
+		a.startAttempt()
+	}
+}
+
+func (q *retryQueue) scheduleRetry(a *retryingAppend) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.appends = append(q.appends, a); len(q.appends) == 1 {
+		time.AfterFunc(overloadBackoff.GetNthDelay(int(a.request.AttemptNumber)-1), q.resendAppends)
+	}
+}
+
+func (q *retryQueue) resendAppends() {
+	q.sendMutex.Lock()
+	defer q.sendMutex.Unlock()
+	q.mutex.Lock()
+	appends := q.appends
+	q.appends = nil
+	q.mutex.Unlock()
+	slices.SortFunc(appends, func(a, b *retryingAppend) int { return cmp.Compare(a.position.Sequence, b.position.Sequence) })
+	for _, a := range appends {
+		a.startAttempt()
+	}
+}
+
+// retryingAppend is an append of a producer with acks=0 and without idempotence.
 type retryingAppend struct {
 	connection *connection
+	queue      *retryQueue
 	request    event.Append
 	position   chain.Position
 	deadline   time.Time
@@ -46,7 +97,7 @@ func (a *retryingAppend) startAttempt() {
 func (a *retryingAppend) finishAttempt(receipt event.Receipt, err error) {
 	isRetriable := errors.Is(err, problem.Overloaded) || errors.Is(err, problem.PredecessorMissing) || errors.Is(err, problem.OutcomeUnknown)
 	if isRetriable && !a.connection.hasAbandonedAppend.Load() && a.connection.serving.Err() == nil && time.Now().Before(a.deadline) {
-		time.AfterFunc(overloadBackoff.GetNthDelay(int(a.request.AttemptNumber)-1), a.startAttempt)
+		a.queue.scheduleRetry(a)
 		return
 	}
 	if err != nil && !errors.Is(err, problem.RequestIDConflict) {

@@ -3,7 +3,9 @@ package kafkaapi
 import (
 	"io"
 	"net"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -91,6 +93,39 @@ func TestAppendWithoutAcksIsRetriedAfterTheClientHasClosed(t *testing.T) {
 		conn.finishUpload()
 		requireValues(t, log, "a", "b")
 	}
+}
+
+func TestAppendsWithoutAcksAreResentInSequenceOrder(t *testing.T) {
+	const batchCount = min(50, maxPipelinedRequests)
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	var mutex sync.Mutex
+	var callbacks []service.AppendCallback
+	var predecessorID string
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if request.AttemptNumber == 1 {
+			if callbacks = append(callbacks, callback); len(callbacks) == batchCount {
+				for _, refuse := range callbacks {
+					refuse(event.Receipt{}, problem.Overloaded)
+				}
+			}
+			return
+		}
+		if request.After != predecessorID {
+			t.Errorf("resent append %q follows %q, expected %q", request.RequestID, predecessorID, request.After)
+		}
+		predecessorID = request.RequestID
+		log.Append(request, deadline, callback)
+	})
+	conn, values := dialNewServer(t, config), make([]string, batchCount)
+	for i := range values {
+		values[i] = strconv.Itoa(i)
+		conn.sendRequest(buildPlainRequest(0, values[i]))
+	}
+	conn.finishUpload()
+	requireValues(t, log, values...)
 }
 
 func TestAppendWithoutAcksAndWithoutAQuorumClosesTheConnection(t *testing.T) {

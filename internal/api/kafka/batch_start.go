@@ -153,7 +153,8 @@ func (c *connection) startSplitAppends(ctx context.Context, pending *pendingBatc
 			c.splitWindow.Release(weight)
 		}
 		if pending.omitsAnswer && !pending.run.isIdempotent() {
-			(&retryingAppend{connection: c, request: current, position: position, deadline: time.Now().Add(overloadTimeout), callback: callback}).startAttempt()
+			queue := &pending.run.retries
+			queue.submitAppend(&retryingAppend{connection: c, queue: queue, request: current, position: position, deadline: time.Now().Add(overloadTimeout), callback: callback})
 		} else {
 			chain.Append(c.Backend.Appender, current, position, time.Now().Add(service.DefaultTimeout), callback)
 		}

@@ -5,23 +5,13 @@ Expected: a full window only delays an append, and a client above the window kee
 never waits 2 s for its next receipt. The log holds each request ID at the offset of its receipt.
 With CONTROL=1 the Producer's MaxPendingBytes is below the window."""
 import json
-import os
-import shutil
 import subprocess
 import time
-from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, require, run_case, start_process
+from harness import IS_CONTROL, Cluster, expect, run_case, start_process
+from lib_slow_disk import create_slow_disk_executable
 
 DURATION_SECONDS = 30
-
-
-def create_slow_disk_executable():
-    require(shutil.which("strace"), "strace is not on PATH")
-    Path("slow-disk").write_text("#!/bin/sh\nexec strace -D -f --seccomp-bpf -o /dev/null -e trace=fdatasync "
-                                 f'-e inject=fdatasync:delay_exit=10ms "{QUORLOG}" "$@"\n')
-    os.chmod("slow-disk", 0o755)
-    return os.path.abspath("slow-disk")
 
 
 def check_producer_makes_progress():
