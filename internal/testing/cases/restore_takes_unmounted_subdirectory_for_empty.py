@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: an archive directory holds a cluster with 10 events and its restored successor with 30. A directory of the successor is a separate mount,
-which is absent on the host that runs `restore --archive`, so it is empty. Each of the three levels is tried.
-Expected: restore names the empty directory. It must not continue with the first cluster alone, unless that is selected or the directory is removed."""
+which is absent on the host that runs `restore --archive`, so it is empty. Each of the three levels is tried, also with only the lost+found of a blank file system.
+Expected: restore names the empty directory and --cluster-id. It must not continue with the first cluster alone, unless that is selected or the directory is removed."""
 import shutil
 import signal
 from pathlib import Path
@@ -25,9 +25,12 @@ def check_restore_names_mount_point():
 
     for mount_point in (successor / "objects/000000", successor / "objects", successor):
         shutil.rmtree(mount_point)
-        mount_point.mkdir()
-        result = restore()
-        expect(result.returncode and f"{mount_point} is an empty directory" in result.stderr, f"restore exited with {result.returncode}: {result.stdout} {result.stderr}")
+        (mount_point / "lost+found").mkdir(parents=True)
+        results = [restore()]
+        (mount_point / "lost+found").rmdir()
+        for result in [*results, restore()]:
+            expect(result.returncode and f"{mount_point} is an empty directory" in result.stderr, f"restore exited with {result.returncode}: {result.stdout} {result.stderr}")
+            expect("--cluster-id" in result.stderr, f"the error does not name --cluster-id: {result.stderr}")
     for flags in (["--cluster-id", cluster_ids[0]], ["--end-offset", "10"]):
         expect((result := restore(*flags)).returncode == 0, f"restore with {flags} failed: {result.stderr}")
     successor.rmdir()

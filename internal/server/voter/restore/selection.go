@@ -176,8 +176,9 @@ func checkMountPoints(config Config) error {
 	for _, directory := range objectstore.ListEmptyDirectories(config.Store, "*", "*/objects", "*/objects/*") {
 		name, _, _ := strings.Cut(directory, "/")
 		if id, err := event.ParseClusterID(name); err == nil && (config.ClusterID.IsZero() || config.ClusterID == id) {
-			return fmt.Errorf("%s/%s is an empty directory, and may be the mount point of later events; mount it. "+
-				"If it is no mount point, remove it with rmdir, or state the end of the log with --end-offset", config.Store, directory)
+			return fmt.Errorf("%s/%s is an empty directory, and may be the mount point of later events; mount the file system that has them. "+
+				"If it is no mount point, remove it with rmdir, or state the end of the log with --end-offset. "+
+				"If cluster %s is neither the one to restore nor was restored from it, select yours with --cluster-id", config.Store, directory, id)
 		}
 	}
 	return nil
