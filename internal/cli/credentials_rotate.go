@@ -31,7 +31,7 @@ func newRenewCommand() *cobra.Command {
 			if len(names) > 0 {
 				return errors.New("--ca-cert changes the files of every member; remove the names")
 			}
-			renewed, err := authority.ReadCA(*caPath, "")
+			renewed, err := authority.ReadRenewedCA(*caPath)
 			if err != nil {
 				return err
 			}

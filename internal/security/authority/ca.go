@@ -29,6 +29,32 @@ func ReadCA(certificatePath, keyPath string) (*CA, error) {
 	if err != nil {
 		return nil, err
 	}
+	ca, err := buildCA(certificatePath, certificates)
+	if err != nil || keyPath == "" {
+		return ca, err
+	}
+	pair, _, err := credentials.ReadKeyPair(certificatePath, keyPath)
+	if err == nil {
+		ca.Key, err = x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	}
+	return ca, err
+}
+
+// ReadRenewedCA reads the argument of ReplaceCACertificates. It omits an expired CA certificate if another with its subject and key expires later.
+func ReadRenewedCA(certificatePath string) (*CA, error) {
+	certificates, err := credentials.ReadPEMFile(certificatePath, credentials.CertificateBlock, x509.ParseCertificate)
+	if err != nil {
+		return nil, err
+	}
+	return buildCA(certificatePath, slices.DeleteFunc(slices.Clone(certificates), func(previous *x509.Certificate) bool {
+		return previous.IsCA && time.Now().After(previous.NotAfter) && slices.ContainsFunc(certificates, func(other *x509.Certificate) bool {
+			return haveSameSubjectAndKey(previous, other) && other.NotAfter.After(previous.NotAfter)
+		})
+	}))
+}
+
+// buildCA returns a CA without a key. certificatePath is the source of certificates, for the error message.
+func buildCA(certificatePath string, certificates []*x509.Certificate) (*CA, error) {
 	ca := &CA{}
 	for _, certificate := range certificates {
 		if !certificate.IsCA || time.Now().After(certificate.NotAfter) {
@@ -36,14 +62,11 @@ func ReadCA(certificatePath, keyPath string) (*CA, error) {
 		}
 		ca.Certificates = append(ca.Certificates, certificate.Raw)
 	}
-	if keyPath == "" {
-		return ca, nil
-	}
-	pair, _, err := credentials.ReadKeyPair(certificatePath, keyPath)
-	if err == nil {
-		ca.Key, err = x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
-	}
-	return ca, err
+	return ca, nil
+}
+
+func haveSameSubjectAndKey(first, second *x509.Certificate) bool {
+	return bytes.Equal(first.RawSubject, second.RawSubject) && bytes.Equal(first.RawSubjectPublicKeyInfo, second.RawSubjectPublicKeyInfo)
 }
 
 // ReplaceCACertificates replaces each trusted CA certificate with the one in renewed that has its subject and key.
@@ -66,7 +89,7 @@ func (a *Authority) ReplaceCACertificates(renewed *CA) error {
 				if err != nil {
 					return err
 				}
-				if bytes.Equal(previous.RawSubject, replacement.RawSubject) && bytes.Equal(previous.RawSubjectPublicKeyInfo, replacement.RawSubjectPublicKeyInfo) {
+				if haveSameSubjectAndKey(previous, replacement) {
 					ca.Certificates[index], isTrusted = replacement.Raw, true
 					a.recordCertificate(previousEncoded)
 				}

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"os"
 	"path/filepath"
@@ -206,6 +207,34 @@ func TestReplaceCACertificatesInstallsTheLatestValidOne(t *testing.T) {
 		requireNoError(t, issuer.ReplaceCACertificates(&CA{Certificates: certificates}))
 		if !slices.Equal(issuer.state.CAs[0].Certificates[0], renewed) {
 			t.Errorf("the renewed certificate at index %d is not installed", index)
+		}
+	}
+}
+
+func TestReadRenewedCAOmitsOnlySupersededCertificates(t *testing.T) {
+	root := createTestCA(t, "root", nil)
+	renewed := createTestCA(t, "first", root).Certificates[0]
+	template, err := x509.ParseCertificate(renewed)
+	requireNoError(t, err)
+	template.NotAfter = time.Now().Add(-time.Second)
+	expired, err := root.signCertificate(template, template.PublicKey.(*ecdsa.PublicKey))
+	requireNoError(t, err)
+	otherKey := createTestCA(t, "first", root).Certificates[0]
+	for name, test := range map[string]struct{ certificates, expected [][]byte }{
+		"expired first": {[][]byte{expired, renewed}, [][]byte{renewed}},
+		"expired last":  {[][]byte{renewed, expired}, [][]byte{renewed}},
+		"only expired":  {[][]byte{expired, expired}, nil},
+		"another key":   {[][]byte{expired, otherKey}, nil},
+	} {
+		var content []byte
+		for _, certificate := range test.certificates {
+			content = append(content, pem.EncodeToMemory(&pem.Block{Type: credentials.CertificateBlock, Bytes: certificate})...)
+		}
+		path := filepath.Join(t.TempDir(), "renewed.pem")
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+		ca, err := ReadRenewedCA(path)
+		if (err == nil) != (test.expected != nil) || err == nil && !slices.EqualFunc(ca.Certificates, test.expected, slices.Equal) {
+			t.Errorf("%s: expected %d certificates; ReadRenewedCA returned others, or the error %v", name, len(test.expected), err)
 		}
 	}
 }
