@@ -87,9 +87,7 @@ func startSession(ctx context.Context, address string, conn *transport.Conn, sil
 		calls := s.calls
 		s.calls = nil
 		s.mutex.Unlock()
-		for _, call := range calls {
-			call.handler(clientproto.Reply{}, s.failure)
-		}
+		failCalls(calls, s.failure)
 	}()
 	return s
 }
@@ -285,11 +283,17 @@ func (s *session) closeIfDrainedLocked() {
 // their results, which may still make an outcome definite.
 func (s *session) abandonCalls() {
 	s.mutex.Lock()
-	calls := slices.Collect(maps.Values(s.calls))
+	calls := maps.Clone(s.calls)
 	s.isAbandoned, s.watchdog.compare = true, nil
 	s.mutex.Unlock()
-	for _, call := range calls {
-		call.handler(clientproto.Reply{}, errSessionReplaced)
+	failCalls(calls, errSessionReplaced)
+}
+
+// failCalls passes err to the handlers in the order of their requests. A Producer resends each append
+// at once, and later ones would otherwise fill the next member's client window before their predecessor.
+func failCalls(calls map[clientproto.CorrelationID]pendingCall, err error) {
+	for _, id := range slices.Sorted(maps.Keys(calls)) {
+		calls[id].handler(clientproto.Reply{}, err)
 	}
 }
 
