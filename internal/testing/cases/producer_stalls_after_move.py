@@ -1,8 +1,13 @@
 #!/usr/bin/env -S python3 -B
 """Steps: one Go Producer above --client-window uploads through one of three gateways. Every 2 s, the gateway in use is paused for 0.7 s, so the client moves.
 Expected: the Producer never waits 2 s for its next receipt. With CONTROL=1 no gateway is paused."""
-import json, os, signal, subprocess, time
+import json
+import os
+import signal
+import subprocess
+import time
 from pathlib import Path
+
 from harness import IS_CONTROL, QUORLOG, expect, run_case, signal_members, start_process
 from lib_kafka import create_cluster
 
@@ -14,14 +19,14 @@ def list_results(gateway):
 
 def check_producer_makes_progress():
     cluster = create_cluster(3)
-    Path("slow-disk").write_text(f'#!/bin/sh\nexec strace -D -f --seccomp-bpf -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_exit={os.environ.get("DISK_MS", 10)}ms "{QUORLOG}" "$@"\n')
+    Path("slow-disk").write_text(f'#!/bin/sh\nexec strace -D -f --seccomp-bpf -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_exit=10ms "{QUORLOG}" "$@"\n')
     os.chmod("slow-disk", 0o755)
     for voter in cluster.voters:
         voter.executable = os.path.abspath("slow-disk")
     for member in cluster.members:
-        member.flags = ["--client-window", os.environ.get("WINDOW", "64KiB")]
+        member.flags = ["--client-window", "64KiB"]
     cluster.start_until_ready()
-    process = start_process("backlog.log", "bin/backlog", "-servers", ",".join(gateway.address for gateway in cluster.gateways), "-event-bytes", os.environ.get("EVENT_BYTES", 50), "-verify",
+    process = start_process("backlog.log", "bin/backlog", "-servers", ",".join(gateway.address for gateway in cluster.gateways), "-event-bytes", 50, "-verify",
                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     for _ in range(12):
         time.sleep(1)
