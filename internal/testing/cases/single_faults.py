@@ -19,6 +19,10 @@ import harness
 from harness import expect, run_case, start_process
 from random_faults import Run, rng
 
+# The Go runtime's monitor thread reads the cgroup's CPU limit with pread64 every second. A hung disk does not delay that call,
+# but the injected delay would, and that stops the whole process.
+os.environ["GODEBUG"] = "updatemaxprocs=0"
+
 
 def cut_links(first, second, is_one_way=False, suffix="drop"):
     one, other = (f"{{ {', '.join(member.ip for member in group)} }}" for group in (first, second))
