@@ -72,6 +72,8 @@ type cluster struct {
 	hasHadLostDisk [raft.MaxVoters]bool
 	// hasMisplacedDirectory is true once a voter has had the directory of a copy or of another cluster.
 	hasMisplacedDirectory bool
+	// hasRolledBackDisk is true once rollBackDisk has run on a voter.
+	hasRolledBackDisk bool
 	// featureLevel is what the voters report to their replicas.
 	featureLevel wire.FeatureLevel
 	// copyNumberIncrement, unless 0, is what a copy of the cluster adds to the numbers of its incarnations.

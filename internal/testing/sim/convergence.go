@@ -45,7 +45,7 @@ func (c *cluster) requireProgress() {
 				if slices.ContainsFunc(c.voters, (*voter).isRefutedAfterSupersession) {
 					c.checker.failf("no progress, because of the %s\n%s", refutedSupersessionBug, c.describeMembers())
 				}
-				if slices.ContainsFunc(c.voters, (*voter).isRefutedByCopyIncarnations) {
+				if c.hasRolledBackDisk && slices.ContainsFunc(c.voters, (*voter).isRefutedByCopyIncarnations) {
 					c.checker.failf("no progress, because of the %s\n%s", refutedCopyIncarnationsBug, c.describeMembers())
 				}
 			}

@@ -93,6 +93,7 @@ func (v *voter) saveDiskImage() {
 func (v *voter) rollBackDisk() {
 	v.replaceDisk(drawElement(v.cluster.random, v.disk.images...).Clone())
 	v.disk.data.Crash(v.cluster.random)
+	v.cluster.hasRolledBackDisk = true
 	v.cluster.tracef("%s is rolled back", v.name)
 }
 
