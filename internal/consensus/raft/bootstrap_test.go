@@ -62,3 +62,17 @@ func TestHeldBootstrapStoresNoClusterID(t *testing.T) {
 		t.Error("the released replica stores no cluster ID")
 	}
 }
+
+func TestFounderNamesThePeerThatHoldsTheBootstrap(t *testing.T) {
+	config := Config{VoterCount: 3, Address: "a:1", Limits: DefaultLimits, Random: rand.New(rand.NewPCG(1, 1))}
+	replica := NewReplica(config, 0, DiskImage{})
+	founders := Vector{1: {Number: 1, Nonce: 3, Address: "b:1"}, 2: {Number: 1, Nonce: 5, Address: "c:1"}}
+	for range 2 {
+		for from := VoterID(1); from < 3; from++ {
+			replica.Step(0, &Message{Kind: KindBootstrap, From: from, Vector: founders, ClusterID: replica.bootstrap.proposals[0], Flags: flagIf(from == 1, FlagSynced)})
+		}
+	}
+	if waitReason, missing := replica.FindWaitReason(); waitReason != WaitReasonFounderProposals || len(missing) != 1 || missing[0] != 2 {
+		t.Errorf("the wait reason is %d for voters %v, expected WaitReasonFounderProposals for voter 2", waitReason, missing)
+	}
+}

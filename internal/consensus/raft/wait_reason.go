@@ -43,7 +43,7 @@ const (
 	// WaitReasonInterruptedRecovery means that this directory's last recovery is not known to be complete, and may hide a replacement of an earlier release.
 	// The missing voters remove it, and AttestTakeover makes AttestIntact available.
 	WaitReasonInterruptedRecovery
-	// WaitReasonFounderProposals means that all voters of a new cluster have started, but some propose no cluster ID, as after a loss of data.
+	// WaitReasonFounderProposals means that all voters of a new cluster have started, but some have stored no proposal, as after a loss of data or during HoldBootstrap.
 	WaitReasonFounderProposals
 )
 
@@ -119,6 +119,7 @@ func (r *Replica) findBootstrapWaitReason() (waitReason WaitReason, isMissing fu
 	isMissing = func(id VoterID) bool { return b.founders[id].Nonce == 0 && !isEstablished(id) }
 	hasOtherLog := func(id VoterID) bool { return b.hasOtherLog[id] }
 	lacksProposal := func(id VoterID) bool { return b.proposals[id].IsZero() }
+	isUnsynced := func(id VoterID) bool { return !b.isSynced[id] }
 	switch {
 	case r.countPeers(func(id VoterID) bool { return r.isForeignTo(b.establishedIDs[id]) }) >= r.majority:
 		return WaitReasonForeignDirectory, func(VoterID) bool { return false }
@@ -132,6 +133,8 @@ func (r *Replica) findBootstrapWaitReason() (waitReason WaitReason, isMissing fu
 		return WaitReasonNone, isMissing // The driver reports why it holds the bootstrap.
 	case r.countPeers(isMissing) == 0 && r.countPeers(lacksProposal) > 0:
 		return WaitReasonFounderProposals, lacksProposal
+	case r.countPeers(isMissing) == 0 && r.countPeers(isUnsynced) > 0:
+		return WaitReasonFounderProposals, isUnsynced
 	}
 	return WaitReasonFounders, isMissing
 }
