@@ -86,6 +86,10 @@ const (
 	AttestNotRestored = service.AttestNotRestored
 	// AttestTakeover states that the machine that had the voter's name is permanently lost.
 	AttestTakeover = service.AttestTakeover
+	// AttestNotCopied states what AttestTakeover does, and that the voter's data directory does not come from a copy of the cluster.
+	AttestNotCopied = service.AttestNotCopied
+	// AttestNotReplaced states that no other data directory has run under the voter's name since this one last served.
+	AttestNotReplaced = service.AttestNotReplaced
 )
 
 // Limits on one append.

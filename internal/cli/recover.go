@@ -15,23 +15,37 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
+const takeoverRisk = `This states that every other data directory with this voter's name is permanently lost, and that
+no running voter's directory comes from a copy of the cluster. If another directory, or this one before it was restored
+from an image, held the last copy of an acknowledged event, that event is lost.
+It does not cover a directory that runs later, so the voter asks again if one may have.`
+
 var attestationRisks = map[service.Attestation]string{
 	service.AttestNotRestored: `This states that no waiting voter's disk was restored from an image, a snapshot or a backup,
 that none lost its last writes or had a copy run in its place, and that no other machine runs under their names until they have recovered.
 Otherwise acknowledged events can be lost and their offsets reused.`,
-	service.AttestTakeover: `This states that every other data directory with this voter's name is permanently lost, and that
-no running voter's directory comes from a copy of the cluster. If another directory, or this one before it was restored
-from an image, held the last copy of an acknowledged event, that event is lost.
-It does not cover a directory that runs later, so the voter asks again if one may have.
-If the voter warns that its last recovery did not complete or that an earlier release used its directory, this also states that
-no other directory has run under its name since it last served. Otherwise the events that the other one acknowledged can be lost.
-That voter asks again if it was out of contact with most voters in the meantime.`,
+	service.AttestTakeover: takeoverRisk,
+	service.AttestNotCopied: takeoverRisk + `
+This voter's own directory is in doubt. If it comes from a copy, the copy's events replace acknowledged events.`,
+	service.AttestNotReplaced: `This states that no other data directory has run under this voter's name since it last served.
+Otherwise the events that the other one acknowledged can be lost.
+The voter asks again if it was out of contact with most voters in the meantime.`,
+}
+
+// namedAttestations apply to one voter. Each has its own flag, because a voter's question can change after the operator has read it.
+var namedAttestations = []struct {
+	attestation service.Attestation
+	flag, usage string
+}{
+	{service.AttestTakeover, "take-over", "attest that the previous machine of voter `NAME` is permanently lost"},
+	{service.AttestNotCopied, "attest-not-copied", "attest that the directory of voter `NAME` is not from a copy of the cluster"},
+	{service.AttestNotReplaced, "attest-not-replaced", "attest that no other directory has run as voter `NAME` since it last served"},
 }
 
 type recoverOptions struct {
 	connection    *connectionFlags
 	isNotRestored bool
-	takeOverName  string
+	voterName     string
 }
 
 func newRecoverCommand() *cobra.Command {
@@ -49,8 +63,12 @@ attestation can lose acknowledged events.`,
 	options.connection = addConnectionFlags(command)
 	command.RunE = options.connection.bindInspectionClient(options.run)
 	command.Flags().BoolVar(&options.isNotRestored, "attest-not-restored", false, "attest that no waiting voter's disk was restored from an image")
-	command.Flags().StringVar(&options.takeOverName, "take-over", "", "attest that the previous machine of voter `NAME` is permanently lost")
-	markAlternatives(command, "attest-not-restored", "take-over")
+	flagNames := []string{"attest-not-restored"}
+	for _, named := range namedAttestations {
+		command.Flags().StringVar(&options.voterName, named.flag, "", named.usage)
+		flagNames = append(flagNames, named.flag)
+	}
+	markAlternatives(command, flagNames...)
 	return command
 }
 
@@ -64,45 +82,48 @@ func (o *recoverOptions) run(command *cobra.Command, cluster *client.Client, _ [
 		return err
 	}
 	fmt.Fprintln(output)
-	switch {
-	case o.isNotRestored:
+	if o.isNotRestored {
 		voters := listAcceptingVoters(report, service.AttestNotRestored)
 		if len(voters) == 0 {
 			return errors.New("no reachable voter waits for --attest-not-restored; nothing was sent")
 		}
 		return o.sendAttestation(ctx, output, cluster, service.AttestNotRestored, voters)
-	case command.Flags().Changed("take-over"):
-		voters := slices.DeleteFunc(listAcceptingVoters(report, service.AttestTakeover), func(voter voterReport) bool { return voter.Name != o.takeOverName })
+	}
+	for _, named := range namedAttestations {
+		if !command.Flags().Changed(named.flag) {
+			continue
+		}
+		voters := slices.DeleteFunc(listAcceptingVoters(report, named.attestation), func(voter voterReport) bool { return voter.Name != o.voterName })
 		// The report has only one process for each name, so --servers selects among several.
-		named, err := o.listNamedProcesses(ctx, cluster)
+		processes, err := o.listNamedProcesses(ctx, cluster, named.attestation)
 		if err != nil {
 			return err
 		}
-		if len(named) == 1 {
-			voters = named
+		if len(processes) == 1 {
+			voters = processes
 		}
 		if len(voters) == 0 {
-			return fmt.Errorf("--take-over is %q, but no reachable voter of that name waits for a takeover; nothing was sent", o.takeOverName)
+			return fmt.Errorf("--%s is %q, but no reachable voter of that name waits for this attestation; nothing was sent", named.flag, o.voterName)
 		}
-		return o.sendAttestation(ctx, output, cluster, service.AttestTakeover, voters)
+		return o.sendAttestation(ctx, output, cluster, named.attestation, voters)
 	}
 	printRemedies(output, report)
 	return nil
 }
 
-// listNamedProcesses returns the processes in --servers that have the name of --take-over and wait for it.
-func (o *recoverOptions) listNamedProcesses(ctx context.Context, cluster *client.Client) ([]voterReport, error) {
+// listNamedProcesses returns the processes in --servers that have the given name and wait for attestation.
+func (o *recoverOptions) listNamedProcesses(ctx context.Context, cluster *client.Client, attestation service.Attestation) ([]voterReport, error) {
 	addresses, err := o.connection.listServers(service.RoleVoter)
 	ctx, cancel := context.WithTimeout(ctx, voterStatusTimeout)
 	defer cancel()
 	processes := make([]voterReport, len(addresses))
 	var group sync.WaitGroup
 	for index, address := range addresses {
-		processes[index] = voterReport{Name: o.takeOverName, Address: address}
+		processes[index] = voterReport{Name: o.voterName, Address: address}
 		group.Go(func() { processes[index].fetchStatus(ctx, cluster) })
 	}
 	group.Wait()
-	return listAcceptingVoters(clusterReport{Voters: processes}, service.AttestTakeover), err
+	return listAcceptingVoters(clusterReport{Voters: processes}, attestation), err
 }
 
 func listAcceptingVoters(report clusterReport, attestation service.Attestation) []voterReport {
@@ -127,16 +148,17 @@ func printRemedies(output io.Writer, report clusterReport) {
 		fmt.Fprintf(output, "These voters run, but others wait for them: %s. Follow their warnings above, or else check the network between the voters.\n",
 			escapeText(strings.Join(runningNames, ", ")))
 	}
-	notRestored, takeovers := listAcceptingVoters(report, service.AttestNotRestored), listAcceptingVoters(report, service.AttestTakeover)
-	if len(notRestored)+len(takeovers) == 0 {
+	if !slices.ContainsFunc(report.Voters, func(voter voterReport) bool { return voter.Status != nil && voter.AcceptedAttestation != "" }) {
 		fmt.Fprintln(output, "No reachable voter waits for an attestation.")
 	}
 	const remedy = "\nTo proceed without the missing voters, repeat this command with %s.\n%s\n"
-	if len(notRestored) > 0 {
+	if len(listAcceptingVoters(report, service.AttestNotRestored)) > 0 {
 		fmt.Fprintf(output, remedy, "--attest-not-restored", attestationRisks[service.AttestNotRestored])
 	}
-	for _, voter := range takeovers {
-		fmt.Fprintf(output, remedy, "--take-over "+escapeText(quoteForShell(voter.Name)), attestationRisks[service.AttestTakeover])
+	for _, named := range namedAttestations {
+		for _, voter := range listAcceptingVoters(report, named.attestation) {
+			fmt.Fprintf(output, remedy, "--"+named.flag+" "+escapeText(quoteForShell(voter.Name)), attestationRisks[named.attestation])
+		}
 	}
 }
 

@@ -103,6 +103,10 @@ const (
 	AttestNotRestored Attestation = "not_restored"
 	// AttestTakeover states that the machine that had this voter's name is permanently lost.
 	AttestTakeover Attestation = "takeover"
+	// AttestNotCopied states what AttestTakeover does, and that the voter's data directory does not come from a copy of the cluster.
+	AttestNotCopied Attestation = "not_copied"
+	// AttestNotReplaced states that no other data directory has run under the voter's name since this one last served.
+	AttestNotReplaced Attestation = "not_replaced"
 )
 
 // Recoverer accepts attestations. Members other than waiting voters return problem.InvalidRequest.

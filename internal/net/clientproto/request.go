@@ -123,9 +123,11 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		request.Successor = decoder.ReadString()
 	case KindAttest:
 		request.Attestation = service.Attestation(decoder.ReadString())
-		if request.Attestation != service.AttestNotRestored && request.Attestation != service.AttestTakeover {
-			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q or %q",
-				request.Attestation, service.AttestNotRestored, service.AttestTakeover)
+		switch request.Attestation {
+		case service.AttestNotRestored, service.AttestTakeover, service.AttestNotCopied, service.AttestNotReplaced:
+		default:
+			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q, %q, %q or %q",
+				request.Attestation, service.AttestNotRestored, service.AttestTakeover, service.AttestNotCopied, service.AttestNotReplaced)
 		}
 	case KindTicket, KindListTopics, KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
 	default:

@@ -35,7 +35,7 @@ const interruptedRecoveryText = "this voter's last recovery did not complete, or
 	"which below feature level 3 can hide a replacement that acknowledged events"
 
 const noReplacementText = "only if you know that no other data directory has run under this voter's name since this one last served, " +
-	"attest a takeover with `quorlog recover`, while most voters run"
+	"run `quorlog recover --attest-not-replaced NAME`, while most voters run"
 
 const incompleteRestoreText = "If a voter has an incomplete copy of the result of `quorlog restore`, stop it, " +
 	"empty its data and runtime directories, and copy the result again"
@@ -66,7 +66,7 @@ var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonInterruptedRecovery: {
 		text:            interruptedRecoveryText + "; start MISSING, or repair their disks; " + noReplacementText,
 		noneMissingText: interruptedRecoveryText + "; " + allAnswerText + "; " + noReplacementText,
-		attestation:     service.AttestTakeover,
+		attestation:     service.AttestNotReplaced,
 	},
 	raft.WaitReasonUnansweredFence: {
 		text:        unansweredFenceText + ", or attest with `quorlog recover` that no voter's disk was restored from an image",
@@ -81,8 +81,8 @@ var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonUnprovenOrigin: {
 		text: "this voter's log is ahead of the others', and they cannot confirm that its data directory is not from a copy of the cluster; " +
 			"if it is, put this voter's own directory back, because a takeover would replace the cluster's events with the copy's; " +
-			"only if you know that it is not, attest a takeover with `quorlog recover`",
-		attestation: service.AttestTakeover,
+			"only if you know that it is not, run `quorlog recover --attest-not-copied NAME`",
+		attestation: service.AttestNotCopied,
 	},
 	raft.WaitReasonCopiedDirectory: {text: "this voter's data directory comes from a copy of the cluster: most voters never ran with it, and its log would replace " +
 		"events that they hold; restart this voter with its own directory or an empty one. If instead most voters have lost their disks, run `quorlog restore`"},
@@ -124,16 +124,6 @@ func (c *consensus) findRemedyLocked(waitReason raft.WaitReason) (found remedy, 
 	return found, exists
 }
 
-// listAbsentVotersLocked returns the voters of missing whose handshake has shown no mismatch.
-func (c *consensus) listAbsentVotersLocked(missing []raft.VoterID) (absentIDs []raft.VoterID) {
-	for _, id := range missing {
-		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch == nil || errors.Is(mismatch, errPeerHistoryUnknown) {
-			absentIDs = append(absentIDs, id)
-		}
-	}
-	return absentIDs
-}
-
 // describeWaitLocked returns the warning for remedy. One that has a noneMissingText does not advise starting a voter that runs.
 func (c *consensus) describeWaitLocked(remedy remedy, absentIDs []raft.VoterID) string {
 	var names []string
@@ -148,41 +138,20 @@ func (c *consensus) describeWaitLocked(remedy remedy, absentIDs []raft.VoterID) 
 	return strings.ReplaceAll(remedy.text, "MISSING", strings.Join(names, ", "))
 }
 
-// takeoverQuestions is the set of wait reasons for which a status has asked for a takeover since the last request for one.
-type takeoverQuestions []raft.WaitReason
-
-func (q *takeoverQuestions) recordQuestion(waitReason raft.WaitReason) {
-	if !slices.Contains(*q, waitReason) {
-		*q = append(*q, waitReason)
-	}
-}
-
-// consumeChange empties the set. It reports whether a takeover for waitReason states more than the loss of
-// another directory, although the operator may have read another question. A request does not name its question.
-func (q *takeoverQuestions) consumeChange(waitReason raft.WaitReason) bool {
-	hasOtherQuestion := slices.ContainsFunc(*q, func(asked raft.WaitReason) bool { return asked != waitReason })
-	*q = nil
-	return hasOtherQuestion && (waitReason == raft.WaitReasonUnprovenOrigin || waitReason == raft.WaitReasonInterruptedRecovery)
-}
-
 // Attest implements service.Recoverer.
 func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 	c := r.consensus
 	c.applyInput(func(clock.Instant) {
-		waitReason, missing := c.replica.FindWaitReason()
+		waitReason, _ := c.replica.FindWaitReason()
 		switch remedy, _ := c.findRemedyLocked(waitReason); {
 		case attestation == "" || attestation != remedy.attestation:
 			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.names[c.self], attestation)
 			return
-		case attestation == service.AttestTakeover:
-			if r.takeoverQuestions.consumeChange(waitReason) {
-				err = problem.Errorf(problem.InvalidRequest, "%s has changed its question since an earlier status, so the takeover was not applied; "+
-					"repeat it only if it answers this warning: %s", c.names[c.self], c.describeWaitLocked(remedy, c.listAbsentVotersLocked(missing)))
-				return
-			}
-			c.replica.AttestTakeover()
-		default:
+		case attestation == service.AttestNotRestored:
 			c.replica.AttestIntact()
+		default:
+			// The replica applies it to waitReason, whose question the request has named.
+			c.replica.AttestTakeover()
 		}
 		c.logger.Warn("an operator attested", "attestation", attestation)
 	})

@@ -10,30 +10,16 @@ import (
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 )
 
-func TestTakeoverIsRefusedOnceAfterItsQuestionChanged(t *testing.T) {
-	const ordinary, origin, recovery = raft.WaitReasonTakeover, raft.WaitReasonUnprovenOrigin, raft.WaitReasonInterruptedRecovery
-	for _, test := range []struct {
-		asked     []raft.WaitReason
-		current   raft.WaitReason
-		isRefused bool
-	}{
-		{nil, origin, false},
-		{[]raft.WaitReason{origin, origin}, origin, false},
-		{[]raft.WaitReason{origin, raft.WaitReasonNameInUse}, ordinary, false},
-		{[]raft.WaitReason{ordinary}, origin, true},
-		{[]raft.WaitReason{ordinary, origin}, origin, true},
-		{[]raft.WaitReason{ordinary, recovery}, recovery, true},
-		{[]raft.WaitReason{recovery, origin}, origin, true},
-	} {
-		var questions takeoverQuestions
-		for _, waitReason := range test.asked {
-			questions.recordQuestion(waitReason)
-		}
-		if isRefused := questions.consumeChange(test.current); isRefused != test.isRefused {
-			t.Errorf("after the questions %v, consumeChange(%v) = %v, expected %v", test.asked, test.current, isRefused, test.isRefused)
-		}
-		if questions.recordQuestion(test.current); questions.consumeChange(test.current) {
-			t.Errorf("after the questions %v, a repeated takeover for %v is refused", test.asked, test.current)
+func TestOriginAndReplacementQuestionsHaveTheirOwnAttestations(t *testing.T) {
+	expected := map[raft.WaitReason]service.Attestation{
+		raft.WaitReasonUnprovenOrigin:      service.AttestNotCopied,
+		raft.WaitReasonInterruptedRecovery: service.AttestNotReplaced,
+	}
+	for waitReason, found := range remedies {
+		for question, attestation := range expected {
+			if (found.attestation == attestation) != (waitReason == question) {
+				t.Errorf("wait reason %v accepts %q, expected %q for wait reason %v alone", waitReason, found.attestation, attestation, question)
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,8 +23,6 @@ type statusReporter struct {
 	host      *member.Host
 	consensus *consensus
 	storage   *storage
-	// takeoverQuestions is guarded by consensus.mutex.
-	takeoverQuestions takeoverQuestions
 }
 
 func (r *statusReporter) getStatus() service.Status {
@@ -90,18 +89,19 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 		status.State = service.StateReplica
 	}
 	waitReason, missing := c.replica.FindWaitReason()
-	absentIDs := c.listAbsentVotersLocked(missing)
+	var absentIDs []raft.VoterID
 	for _, id := range missing {
 		status.WaitingFor = append(status.WaitingFor, c.names[id])
+		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch == nil || errors.Is(mismatch, errPeerHistoryUnknown) {
+			absentIDs = append(absentIDs, id)
+		}
 	}
 	// A voter with a mismatch is running already, and has its own warning below.
 	if remedy, exists := c.findRemedyLocked(waitReason); exists && (len(absentIDs) > 0 || len(missing) == 0) {
-		if status.AcceptedAttestation = remedy.attestation; remedy.attestation == service.AttestTakeover {
-			r.takeoverQuestions.recordQuestion(waitReason)
-		}
+		status.AcceptedAttestation = remedy.attestation
 		if len(missing) == 0 || slices.ContainsFunc(missing, func(id raft.VoterID) bool { return !c.mesh.isWaitingForArchiveLocked(id) }) {
 			status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, absentIDs))
-		} else if remedy.attestation == service.AttestTakeover {
+		} else if remedy.attestation != "" && remedy.attestation != service.AttestNotRestored {
 			// What a takeover states depends on this warning.
 			status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, nil))
 		}

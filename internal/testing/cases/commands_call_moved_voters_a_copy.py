@@ -7,7 +7,7 @@ import signal
 import time
 
 from harness import IS_CONTROL, Cluster, are_ready, expect, list_states, poll_until, run_case, start_members, stop_members, wait_until
-from lib_known import get_requested_attestation, run_recover
+from lib_known import get_attestation_flags, get_requested_attestation, run_recover
 
 
 def check_recover_reaches_moved_voters():
@@ -28,8 +28,8 @@ def check_recover_reaches_moved_voters():
 
     def attest_until_ready():
         for voter in moved:
-            if attestation := get_requested_attestation(voter):
-                outputs.append(run_recover([server], *(["--take-over", voter.name] if attestation == "takeover" else ["--attest-not-restored"]))[1])
+            if flags := get_attestation_flags(voter):
+                outputs.append(run_recover([server], *flags)[1])
         return are_ready(moved)
 
     expect(poll_until(attest_until_ready, 20), f"the voters are {list_states(cluster.voters)} after 20 s; `recover` printed: {outputs[-1:]}")

@@ -1,9 +1,9 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: five voters of v0.2.0 lose power, and A, B and C return with the current release. The operator gives each the --take-over that it asks for.
+"""Steps: five voters of v0.2.0 lose power, and A, B and C return with the current release. The operator gives each the --attest-not-replaced that it asks for.
 A loses its network, and D and E return, so the operator attests B, C, D and E. A is replaced by an empty machine, which becomes a replica. A's network returns.
 Expected: the running replacement keeps its name. With MODE=loss, the replacement acknowledges payments with B and C, is partitioned, and B and C lose their disks
 before A returns; the cluster must wait for the replacement, or have the payments.
-Control: A gets no --take-over."""
+Control: A gets no attestation."""
 import os
 import shutil
 import signal
@@ -11,7 +11,7 @@ import time
 
 from harness import (IS_CONTROL, QUORLOG, Cluster, are_ready, drop_packets, expect, list_states, poll_until, run_case, start_members, stop_dropping_packets,
                      stop_members, wait_until)
-from lib_known import cut_power, describe_warnings, get_requested_attestation, run_recover
+from lib_known import cut_power, describe_warnings, get_attestation_flags, get_requested_attestation, run_recover
 
 PREVIOUS_RELEASE = "698a258"
 PREVIOUS_EXECUTABLE = f"bin/quorlog-{PREVIOUS_RELEASE}"
@@ -29,15 +29,14 @@ def check_replacement_keeps_name():
     start_members([a, b, c])
     wait_until(lambda: all(map(get_requested_attestation, [a, b, c])), "requests for attestations")
     for voter in [b, c] if IS_CONTROL else [a, b, c]:
-        run_recover([voter], "--take-over", voter.name)
+        run_recover([voter], *get_attestation_flags(voter))
     drop_packets(f"ip daddr {a.ip}", f"ip saddr {a.ip}")
     a.process.send_signal(signal.SIGSTOP)  # Loopback connections do not have A's source address, so the pause completes the partition.
     start_members([d, e])
 
     def attest_all():
         for voter in (b, c, d, e):
-            if attestation := get_requested_attestation(voter):
-                voter_flags = ["--take-over", voter.name] if attestation == "takeover" else ["--attest-not-restored"]
+            if voter_flags := get_attestation_flags(voter):
                 run_recover([voter], *voter_flags)
         return are_ready([b, c, d, e])
     wait_until(attest_all, "B, C, D and E to be ready", 60)

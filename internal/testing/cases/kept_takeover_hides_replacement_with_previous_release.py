@@ -1,13 +1,13 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: in a cluster of v0.2.0, two recoveries of A are interrupted. A starts with the current release while it is cut off, and gets the --take-over that it asks for.
+"""Steps: in a cluster of v0.2.0, two recoveries of A are interrupted. A starts with the current release while it is cut off, and gets the --attest-not-replaced that it asks for.
 It stays cut off, and is replaced by a machine with v0.2.0, which acknowledges payments with B and C. Those three stop, with intact disks. A, D and E get the attestation that they ask for.
 Expected: the payments keep their offsets.
-Control: A gets no --take-over."""
+Control: A gets no attestation."""
 import signal
 import time
 
 from harness import IS_CONTROL, Cluster, poll_until, run_case, signal_members, start_members, stop_members, wait_until
-from lib_known import cut_power, describe_warnings, get_requested_attestation, run_recover, start_until_incarnation_is_written
+from lib_known import cut_power, describe_warnings, get_attestation_flags, get_requested_attestation, run_recover, start_until_incarnation_is_written
 
 PREVIOUS_RELEASE = "698a258"
 PREVIOUS_EXECUTABLE = f"bin/quorlog-{PREVIOUS_RELEASE}"
@@ -28,7 +28,7 @@ def check_payments_survive():
     a.start_process()
     wait_until(lambda: get_requested_attestation(a), "A to ask for an attestation")
     if not IS_CONTROL:
-        run_recover([a], "--take-over", a.name)
+        run_recover([a], *get_attestation_flags(a))
     signal_members([a], signal.SIGSTOP)
     replacement = cluster.create_replacement(a)
     replacement.executable = PREVIOUS_EXECUTABLE

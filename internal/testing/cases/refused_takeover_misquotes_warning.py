@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: a voter of v0.2.0 has its volume cloned to a new host with this release, which waits for the name. The five old hosts lose power, and two return.
 The operator sends --take-over, which is refused because the question has changed.
-Expected: the refusal names the voters to start, as the status does. CONTROL=1 reads no status before the power cut."""
+Expected: the refused command names the voters to start, as the status does. CONTROL=1 reads no status before the power cut."""
 import time
 
 from harness import IS_CONTROL, QUORLOG, Cluster, expect, get_last_line, list_warnings, run_case, start_members, wait_until
@@ -27,11 +27,9 @@ def check_refusal_quotes_warning():
         print(list_warnings([clone]))
     cut_power(cluster.voters[:3])
     start_members(cluster.voters[3:])
-    time.sleep(6)
-    warnings = list_warnings([clone])
-    print(warnings)
+    wait_until(lambda: any("--attest-not-replaced" in warning and "start voter-2" in warning for warning in list_warnings([clone])), "the question about a replacement")
     exit_code, output = run_recover([clone], "--take-over", clone.name)
-    expect("all other voters answer" not in get_last_line(output), f"two voters are down, and the refusal says: {get_last_line(output)}")
+    expect(exit_code == 1 and "start voter-2" in output and "all other voters answer" not in get_last_line(output), f"two voters are down, and `recover` says: {output}")
     return get_last_line(output)
 
 

@@ -9,6 +9,7 @@ import time
 
 from harness import (IS_CONTROL, Cluster, are_ready, create_archive_flags, expect, require, run_case, run_required, stop_members,
                      wait_until)
+from lib_known import get_attestation_flags
 
 
 def check_archive_keeps_one_history():
@@ -24,7 +25,7 @@ def check_archive_keeps_one_history():
         voter.start_process()
     if not copy.voters[0].try_append(10, "copy-first"):
         for voter in copy.voters:
-            run_required(voter.executable, "recover", "--servers", voter.address, "--take-over", voter.name)
+            run_required(voter.executable, "recover", "--servers", voter.address, *get_attestation_flags(voter))
     copy.voters[0].append_events("copy", 20)
     copy.wait_until_archived(20)
     stop_members(copy.members, signal.SIGTERM)

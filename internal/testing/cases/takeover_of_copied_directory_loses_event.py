@@ -7,7 +7,7 @@ import signal
 import time
 
 from harness import IS_CONTROL, Cluster, poll_until, require, run_case, start_members, stop_members
-from lib_known import copy_directory, cut_power, describe_warnings, get_requested_attestation, run_recover
+from lib_known import copy_directory, cut_power, describe_warnings, get_attestation_flags, run_recover
 
 
 def check_payment_survives():
@@ -27,7 +27,7 @@ def check_payment_survives():
     time.sleep(8)
     attested_names = []
     for voter in [] if IS_CONTROL else cluster.voters * 2:
-        if get_requested_attestation(voter) == "takeover" and run_recover(cluster.voters, "--take-over", voter.name)[0] == 0:
+        if voter.name in (flags := get_attestation_flags(voter)) and run_recover(cluster.voters, *flags)[0] == 0:
             attested_names.append(voter.name)
             poll_until(cluster.voters[0].is_ready, 3)
     if not poll_until(cluster.voters[0].is_ready, 5):

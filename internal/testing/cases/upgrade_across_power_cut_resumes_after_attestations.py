@@ -28,9 +28,10 @@ def check_cluster_resumes():
     upgraded = cluster.voters[:3]
     start_release(upgraded, QUORLOG)
     wait_until(lambda: all(len(voter.get_status().get("waiting_for") or []) == 2 for voter in upgraded), "the three voters to hear each other")
-    expect_request(upgraded, "takeover")
+    expect_request(upgraded, "not_replaced")
     for voter in upgraded:
-        run_recover(upgraded, "--take-over", voter.name)
+        expect(run_recover(upgraded, "--take-over", voter.name)[0] == 1, f"--take-over answered the question of {voter.name} about a replacement")
+        run_recover(upgraded, "--attest-not-replaced", voter.name)
     expect_request(upgraded, "not_restored")
     run_recover(upgraded, "--attest-not-restored")
     expect(upgraded[0].try_append(20), f"no append after the attestations: {describe_warnings(upgraded)}")

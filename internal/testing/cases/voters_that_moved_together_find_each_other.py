@@ -5,7 +5,7 @@ Expected: the moved voters find each other through the two that stayed. All five
 import signal
 
 from harness import Cluster, are_ready, expect, list_states, list_warnings, poll_until, run_case, start_members, stop_members
-from lib_known import get_requested_attestation, run_recover
+from lib_known import get_attestation_flags, run_recover
 
 
 def check_moved_voters_resume():
@@ -20,8 +20,8 @@ def check_moved_voters_resume():
 
     def attest_until_ready():
         for voter in moved:
-            if get_requested_attestation(voter) == "takeover":
-                run_recover([voter], "--take-over", voter.name)
+            if voter.name in (flags := get_attestation_flags(voter)):
+                run_recover([voter], *flags)
         return are_ready(voters)
 
     expect(poll_until(attest_until_ready, 60), f"the voters are {list_states(voters)} after 60 s; warnings: {list_warnings(voters)}")
