@@ -65,7 +65,12 @@ func (o *trackedOutput) selectWriteCount(records []client.Record, isStopping boo
 // writeRecords returns once the consumer has read records.
 func (o *trackedOutput) writeRecords(records []client.Record) error {
 	o.isWriting.Store(true)
+	previousOffset := o.printer.nextOffset
 	err := o.printer.printRecords(records)
+	// The printer advances only past whole lines, also if a signal stops it within records.
+	if err != nil && o.queue == nil && o.printer.nextOffset != previousOffset {
+		o.setProcessedOffset(o.printer.nextOffset)
+	}
 	if o.isWriting.Store(err != nil); err == nil && o.queue != nil {
 		err = o.queue.waitUntilEmpty()
 	}
