@@ -83,6 +83,9 @@ func findIncompleteReason(log *segment.Salvager, names []string, syncedIndex eve
 		return "its last segment file is truncated"
 	case log.LacksNextSegment && syncedIndex != log.Last.Index:
 		return "its last segment file is missing"
+	// syncedIndex is only a lower bound of the original's end. Damaged bytes explain the difference, and bound the loss themselves.
+	case syncedIndex > log.Last.Index && log.DamagedTailBytes == 0:
+		return "its log ends before batches that its voter had stored"
 	// A voter creates the state files before the log directory. RetainedSegments have none.
 	case !isRetained && !slices.ContainsFunc(names, func(name string) bool { return name == OriginFileName || slices.Contains(stateFileNames[:], name) }):
 		return "it has no state files"

@@ -25,10 +25,11 @@ def check_directory_is_intact():
     if IS_CONTROL:
         wait_until(voter.is_ready, "the voter to be ready")
     else:
-        deadline = time.monotonic() + 20
-        while (voter.data_directory / "index/manifest").exists():
-            require(time.monotonic() < deadline, "the voter kept its index for 20 s")
-            time.sleep(0.0002)
+        deadline = time.monotonic() + 60
+        # The manifest is absent only during the copy. The log line follows its deletion and stays, so a delayed poll only delays the kill.
+        while (voter.data_directory / "index/manifest").exists() and "copying a checkpoint" not in voter.log_path.read_text():
+            require(time.monotonic() < deadline, "the voter copied no checkpoint within 60 s")
+            time.sleep(0.001)
     stop_members([voter])
     result = run_command(QUORLOG, "verify", voter.data_directory)
     expect(result.returncode == 0, f"verify exited with {result.returncode}: {result.stdout}")

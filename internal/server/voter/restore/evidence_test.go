@@ -120,7 +120,10 @@ func TestSourceWithoutItsLastSegmentIsAGap(t *testing.T) {
 	paths := segmenttest.ListPaths(t, vfs.OS, filepath.Join(directory, voterstore.LogDirectoryName), ".seg")
 	segmenttest.RequireNoError(t, os.Remove(paths[len(paths)-1]))
 	requireFailure(t, Config{SourceDirectories: []string{directory}}, "the log continued", directory)
-	requireRestoredLog(t, Config{SourceDirectories: []string{directory, writeVoter(t, "b", log)}}, log)
+	config := Config{SourceDirectories: []string{directory, writeVoter(t, "b", log)}}
+	requireFailure(t, config, "is an incomplete copy", directory, "--end-offset 40")
+	config.SourceDirectories = append(config.SourceDirectories, writeVoter(t, "c", log), writeVoter(t, "d", log))
+	requireRestoredLog(t, config, log)
 }
 
 func TestVerifyReportsMissingFilesOfARestoredDirectory(t *testing.T) {

@@ -45,3 +45,17 @@ func TestRetainedSegmentsAreNoIncompleteCopy(t *testing.T) {
 	segmenttest.RequireNoError(t, voterstore.RetainSegments(directory, 0, 20))
 	requireRestoredLog(t, Config{SourceDirectories: []string{directory}}, log)
 }
+
+func TestOnlyAMajorityReplacesAnIncompleteCopy(t *testing.T) {
+	t.Parallel()
+	log := buildLog(20)
+	directory := writeVoter(t, "a", log)
+	paths := segmenttest.ListPaths(t, vfs.OS, filepath.Join(directory, voterstore.LogDirectoryName), ".seg")
+	segmenttest.RequireNoError(t, os.Truncate(paths[len(paths)-1], 150))
+	segmenttest.RequireNoError(t, os.Remove(filepath.Join(directory, "synced")))
+	// Two copies of one voter count once.
+	config := Config{SourceDirectories: []string{directory, writeVoter(t, "b", log[:19]), writeVoter(t, "b", log[:19]), writeVoter(t, "d", log[:19])}}
+	requireFailure(t, config, directory, "is an incomplete copy", "--end-offset 19")
+	config.SourceDirectories = append(config.SourceDirectories, writeVoter(t, "c", log))
+	requireRestoredLog(t, config, log)
+}

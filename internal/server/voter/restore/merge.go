@@ -184,12 +184,16 @@ func (m *merger) acceptBatch(batch event.Batch, holders branch) {
 	}
 }
 
-// replacesLostEnd reports whether the files of an incomplete directory record batches that it lacks, and a complete one has the merged log's last batch.
-// The archive does not count, because it lags.
+// replacesLostEnd reports whether the sources include complete directories of a majority of the incomplete directory's voters, so that one has each acknowledged batch.
+// Fewer may all lag, as the archive does, and no file of the incomplete directory gives an upper bound of its original's end.
 func (m *merger) replacesLostEnd(incomplete *source) bool {
-	return incomplete.survivor.VoterCount > 0 && incomplete.syncedIndex > incomplete.last.Index && slices.ContainsFunc(m.holders, func(holder *source) bool {
-		return holder.survivor != nil && holder.survivor.VoterCount > 0 && holder.survivor.IncompleteReason == ""
-	})
+	names := map[string]bool{}
+	for _, current := range m.sources {
+		if voter := current.survivor; voter != nil && voter.VoterCount > 0 && voter.IncompleteReason == "" && voter.ClusterID == incomplete.survivor.ClusterID {
+			names[voter.Name] = true
+		}
+	}
+	return incomplete.survivor.VoterCount > 0 && 2*len(names) > incomplete.survivor.VoterCount
 }
 
 // findGap returns an error if a source shows that the log continued, or may have, after the merged log's end.
@@ -199,7 +203,7 @@ func (m *merger) findGap() error {
 	for _, current := range m.sources {
 		if max(current.commitIndex, current.syncedIndex, current.last.Index) <= m.tip.Index {
 			if current.survivor != nil && current.survivor.IncompleteReason != "" && !m.replacesLostEnd(current) {
-				details = append(details, fmt.Sprintf("%s is an incomplete copy: %s; copy it again. If the original is lost, pass the --end-offset below", current.name, current.survivor.IncompleteReason))
+				details = append(details, fmt.Sprintf("%s is an incomplete copy: %s; copy it again. If the original is lost, add every other survivor, and then omit this --source or pass the --end-offset below", current.name, current.survivor.IncompleteReason))
 			} else if current.survivor != nil && current.survivor.DamagedTailBytes > 0 {
 				details = append(details, current.name+" ends with damaged or unreadable bytes: acknowledged events, or a write that a crash interrupted")
 			}
