@@ -209,6 +209,17 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [loss-341-outdated-stored-addresses](loss-341-outdated-stored-addresses.md): Outdated stored addresses sent a restarted voter to a copy
 - [loss-342-cached-addresses-of-moved-voters](loss-342-cached-addresses-of-moved-voters.md): A voter joins a copy at its peers' cached addresses
 - [loss-350-takeover-displaces-later-replacement](loss-350-takeover-displaces-later-replacement.md): An ordinary takeover also applied to a later replacement
+- [loss-400-takeover-answers-changed-question](loss-400-takeover-answers-changed-question.md): A takeover answered a question that the operator had not read
+- [loss-410-unmounted-subdirectory-of-archive](loss-410-unmounted-subdirectory-of-archive.md): `restore` took an absent mount below the archive's root for an empty directory
+- [loss-440-truncated-source-beside-archive](loss-440-truncated-source-beside-archive.md): `restore` accepted an interrupted copy of a survivor
+- [loss-441-sealed-last-segment](loss-441-sealed-last-segment.md): A directory of v0.2.0 passed for complete without its last segment
+- [loss-449-copy-without-segment-and-index](loss-449-copy-without-segment-and-index.md): A copy of a v0.2.0 directory lacks its last segment and the sparse index files (open)
+- [loss-480-unordered-resends-behind-a-chain-gap](loss-480-unordered-resends-behind-a-chain-gap.md): An upload with acks=0 lost records after one burst of refusals
+- [loss-481-unordered-resends-fill-a-small-window](loss-481-unordered-resends-fill-a-small-window.md): An upload with acks=0 crawled above a small client window
+- [loss-490-repeated-takeover-vouches-for-copy](loss-490-repeated-takeover-vouches-for-copy.md): A takeover vouched for a copy after a restart or a lost response
+- [loss-500-blank-file-system-in-archive](loss-500-blank-file-system-in-archive.md): `restore` accepted a blank file system in the place of a cluster's directory
+- [loss-540-synced-index-beyond-copy](loss-540-synced-index-beyond-copy.md): The archive hid that a copy lacked its last segment and the sparse index files
+- [loss-541-lagging-survivor-hides-cut-copy](loss-541-lagging-survivor-hides-cut-copy.md): A lagging survivor hid that the copy of the only up-to-date one was truncated
 - [wrong-1-stale-end-of-the-log](wrong-1-stale-end-of-the-log.md): A reader stopped at a stale end of the log
 - [wrong-2-incomplete-period](wrong-2-incomplete-period.md): `read --until` omitted the last events of a period that had just ended
 - [wrong-3-metadata-omits-topics](wrong-3-metadata-omits-topics.md): Metadata omitted topics without a quorum
@@ -265,6 +276,10 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [wrong-291-copy-with-only-first-segment](wrong-291-copy-with-only-first-segment.md): `verify` accepted a copy of v0.2.0 that had only its first segment
 - [wrong-292-verify-of-a-first-segment](wrong-292-verify-of-a-first-segment.md): `verify` calls a lagging v0.2.0 voter with one small segment damaged (open)
 - [wrong-293-returning-voters-called-a-copy](wrong-293-returning-voters-called-a-copy.md): Voters that returned to former addresses were called a copy
+- [wrong-411-zero-filled-tail](wrong-411-zero-filled-tail.md): `verify` accepts a killed voter's copy that ends in zeros (open)
+- [wrong-442-verify-during-checkpoint-copy](wrong-442-verify-during-checkpoint-copy.md): `verify` reported damage after a kill during a checkpoint copy
+- [wrong-450-resume-hint-repeats-events](wrong-450-resume-hint-repeats-events.md): The resume hint of `read` repeated events after a signal
+- [wrong-460-unconfirmed-predecessor-missing](wrong-460-unconfirmed-predecessor-missing.md): A deposed leader reported an acknowledged predecessor as missing
 - [security-1-unlisted-token-lists-itself](security-1-unlisted-token-lists-itself.md): An unlisted admin token listed itself
 - [security-2-status-exceeds-frame](security-2-status-exceeds-frame.md): Cursor names took the status beyond one frame
 - [security-3-attestation-with-revoked-token](security-3-attestation-with-revoked-token.md): A revoked token attested
@@ -283,7 +298,9 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [security-271-rotation-to-distant-ancestor](security-271-rotation-to-distant-ancestor.md): `prepare` cannot recognize a distant ancestor of the old CA
 - [security-280-interrupted-erasure](security-280-interrupted-erasure.md): An interrupted erasure left most of the key
 - [security-340-renewal-by-name](security-340-renewal-by-name.md): `token renew NAME` undid a revocation
-- [security-341-renewal-of-a-removed-key](security-341-renewal-of-a-removed-key.md): `token renew NAME` undoes a revocation after a rotation (open)
+- [security-341-renewal-of-a-removed-key](security-341-renewal-of-a-removed-key.md): `token renew NAME` undid a revocation after a rotation
+- [security-412-renewal-after-second-rotation](security-412-renewal-after-second-rotation.md): `token renew NAME` undoes a revocation after a second rotation (open)
+- [security-502-renewal-beside-permanent-token-of-removed-key](security-502-renewal-beside-permanent-token-of-removed-key.md): `token renew NAME` undoes a revocation beside a removed key's token without an expiry (open)
 - [crash-1-accept-before-reservation](crash-1-accept-before-reservation.md): Reconnecting HTTP clients used up the descriptors of a voter
 - [crash-2-unbounded-concurrent-reads](crash-2-unbounded-concurrent-reads.md): Thousands of connections each held a read
 - [crash-3-uncharged-key-lookups](crash-3-uncharged-key-lookups.md): Key lookups exceeded the memory limit
@@ -392,7 +409,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-250-ready-before-index](hang-250-ready-before-index.md): a replaced voter was ready long before its index let it lead
 - [hang-270-silent-name-server](hang-270-silent-name-server.md): A restarted voter waits for a silent name server
 - [hang-280-key-read-with-until-discards-its-page](hang-280-key-read-with-until-discards-its-page.md): A read by key with an end time discarded its page
-- [hang-281-parallel-key-reads-on-a-slow-link](hang-281-parallel-key-reads-on-a-slow-link.md): The parallel reads of a key starve its first batch on a slow link (open)
+- [hang-281-parallel-key-reads-on-a-slow-link](hang-281-parallel-key-reads-on-a-slow-link.md): The parallel reads of a key starve its first batch on a slow link
 - [hang-282-heap-zeroed-at-start](hang-282-heap-zeroed-at-start.md): Some starts of a voter zeroed 1 GiB
 - [hang-283-copy-back-reads-two-pages](hang-283-copy-back-reads-two-pages.md): A copy back that started inside a Kafka batch read two pages for each record
 - [hang-284-long-round-trip-makes-replies-overdue](hang-284-long-round-trip-makes-replies-overdue.md): A long round trip makes replies overdue (open)
@@ -407,6 +424,9 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-322-slow-disks-make-replies-overdue](hang-322-slow-disks-make-replies-overdue.md): Slow disks made a distant gateway's replies overdue
 - [hang-330-cancelled-dependent-backlog](hang-330-cancelled-dependent-backlog.md): A backlog of cancelled `AppendAfter` calls does not drain on a slow link
 - [hang-340-slow-dns-binds-former-address](hang-340-slow-dns-binds-former-address.md): Slow DNS left a restarted voter on its former IP address
+- [hang-451-read-ignores-timeout](hang-451-read-ignores-timeout.md): `read` ignored `--timeout` while members had no leader
+- [hang-470-stored-copy-incarnations-refute-voter](hang-470-stored-copy-incarnations-refute-voter.md): An intact voter is refuted by the incarnations that a copy gave its peers (open)
+- [hang-510-calls-fail-in-map-order](hang-510-calls-fail-in-map-order.md): A Producer above its window stalls after a move
 - [promise-1-first-follower-read-without-quorum](promise-1-first-follower-read-without-quorum.md): A member's first follower read needed a quorum
 - [promise-2-intact-events-beside-lost-object](promise-2-intact-events-beside-lost-object.md): An unreadable archive failed reads that did not need it
 - [promise-3-upload-without-quorum](promise-3-upload-without-quorum.md): A secure upload omitted results
@@ -442,10 +462,24 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [promise-270-renewed-ca-certificate](promise-270-renewed-ca-certificate.md): An own CA's renewed certificate could not be installed
 - [promise-271-issue-drops-shared-hosts](promise-271-issue-drops-shared-hosts.md): `credentials issue` dropped the shared host names
 - [promise-272-second-renewal-by-name](promise-272-second-renewal-by-name.md): `token renew NAME` worked only once
-- [promise-284-short-timeout-beside-silent-voters](promise-284-short-timeout-beside-silent-voters.md): A tail with a short timeout exits beside silent voters (open)
+- [promise-284-short-timeout-beside-silent-voters](promise-284-short-timeout-beside-silent-voters.md): A tail with a short timeout exits beside silent voters
 - [promise-285-running-voter-cancels-takeover](promise-285-running-voter-cancels-takeover.md): A running old voter cancels the takeover of a slow replacement (open)
 - [promise-286-attestation-before-the-comparison](promise-286-attestation-before-the-comparison.md): For 3 s, voters accepted an attestation beside a conflict
 - [promise-302-diverged-voter-accepts-attestation](promise-302-diverged-voter-accepts-attestation.md): A voter accepted an attestation although a handshake had contradicted its log
+- [promise-401-attestation-beside-conflict-and-unanswered-fence](promise-401-attestation-beside-conflict-and-unanswered-fence.md): A voter with an unanswered fence accepted an attestation beside a conflict
+- [promise-413-renewed-ca-certificate-selection](promise-413-renewed-ca-certificate-selection.md): `renew --ca-cert` installed the old certificate, or one that was not yet valid
+- [promise-443-verify-sparse-index](promise-443-verify-sparse-index.md): `verify` ignored damaged sparse index files
+- [promise-452-tail-beside-restarted-members](promise-452-tail-beside-restarted-members.md): A tail exited beside restarted members that answered `no_quorum`
+- [promise-453-tail-since-after-suspension](promise-453-tail-since-after-suspension.md): `tail --since FUTURE` exited after its own suspension
+- [promise-471-incomplete-restored-copy-names-no-voter](promise-471-incomplete-restored-copy-names-no-voter.md): After an interrupted copy of a restored directory, the status named no voter
+- [promise-491-refused-takeover-omits-missing-voters](promise-491-refused-takeover-omits-missing-voters.md): The refusal of a takeover said that all other voters answer
+- [promise-501-empty-directory-of-another-cluster](promise-501-empty-directory-of-another-cluster.md): the refusal at another cluster's empty directory did not name `--cluster-id`
+- [promise-503-expired-certificate-beside-renewed-one](promise-503-expired-certificate-beside-renewed-one.md): `renew --ca-cert` refused a file with the renewed certificate and the expired one
+- [promise-511-tail-with-timeout-of-one-second](promise-511-tail-with-timeout-of-one-second.md): A tail with a timeout of 1 s exits beside silent voters (open)
+- [promise-520-distant-voters-miss-confirmation](promise-520-distant-voters-miss-confirmation.md): Distant voters never report a missing predecessor (open)
+- [promise-521-held-founder-not-named](promise-521-held-founder-not-named.md): Founders named no voter while one could not check the archive
+- [promise-530-read-times-out-on-partitioned-members](promise-530-read-times-out-on-partitioned-members.md): `read` times out on partitioned members before it tries a healthy one (open)
+- [promise-531-cursor-on-slow-terminal](promise-531-cursor-on-slow-terminal.md): `tail --cursor` on a slow terminal did not save what it had printed before a signal
 - [limit-1-unconfirmed-end-of-a-page](limit-1-unconfirmed-end-of-a-page.md): A follower page did not say that its end was unconfirmed
 - [limit-2-delayed-cursor-write](limit-2-delayed-cursor-write.md): A delayed HTTP cursor write overwrote a later one
 - [limit-3-restore-keeps-conflicting-append](limit-3-restore-keeps-conflicting-append.md): Restore keeps an append whose retry got a conflict
