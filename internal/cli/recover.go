@@ -38,7 +38,7 @@ var namedAttestations = []struct {
 	flag, usage string
 }{
 	{service.AttestTakeover, "take-over", "attest that the previous machine of voter `NAME` is permanently lost"},
-	{service.AttestNotCopied, "attest-not-copied", "attest that the directory of voter `NAME` is not from a copy of the cluster"},
+	{service.AttestNotCopied, "attest-not-copied", "attest that the directory of voter `NAME` is not from a copy of the cluster; includes a takeover: no other directory has run under this name, or it is permanently lost"},
 	{service.AttestNotReplaced, "attest-not-replaced", "attest that no other directory has run as voter `NAME` since it last served"},
 }
 

@@ -67,7 +67,9 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 	case r.isCopyingFirst() && r.countPeers(isVoting) >= r.majority:
 		return WaitReasonNone, nil
 	case r.isUnattestedTakeover():
-		if waitReason = WaitReasonTakeover; r.lacksProvenance() && (r.takeover.isAttested || r.announced == r.state.Vector[r.config.Self]) {
+		// The answer about the origin includes a takeover, so a disputed name raises the takeover question first.
+		isNameUndisputed := r.announced == r.state.Vector[r.config.Self] && r.now >= r.takeover.disputedUntil
+		if waitReason = WaitReasonTakeover; r.lacksProvenance() && (r.takeover.isAttested || isNameUndisputed) {
 			waitReason = WaitReasonUnprovenOrigin
 		}
 	case r.phase == PhaseAsking && r.hasLostMajority(&r.recovery.asked):

@@ -81,7 +81,8 @@ var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonUnprovenOrigin: {
 		text: "this voter's log is ahead of the others', and they cannot confirm that its data directory is not from a copy of the cluster; " +
 			"if it is, put this voter's own directory back, because a takeover would replace the cluster's events with the copy's; " +
-			"only if you know that it is not, run `quorlog recover --attest-not-copied NAME`",
+			"only if you know that it is not, run `quorlog recover --attest-not-copied NAME`, which includes a takeover: " +
+			"it also attests that no other directory has run under this name, or that the other is permanently lost",
 		attestation: service.AttestNotCopied,
 	},
 	raft.WaitReasonCopiedDirectory: {text: "this voter's data directory comes from a copy of the cluster: most voters never ran with it, and its log would replace " +
