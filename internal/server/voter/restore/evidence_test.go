@@ -122,7 +122,7 @@ func TestSourceWithoutItsLastSegmentIsAGap(t *testing.T) {
 	requireFailure(t, Config{SourceDirectories: []string{directory}}, "the log continued", directory)
 	config := Config{SourceDirectories: []string{directory, writeVoter(t, "b", log)}}
 	requireFailure(t, config, "is an incomplete copy", directory, "--end-offset 40")
-	config.SourceDirectories = append(config.SourceDirectories, writeVoter(t, "c", log), writeVoter(t, "d", log))
+	config.SourceDirectories = config.SourceDirectories[1:]
 	requireRestoredLog(t, config, log)
 }
 

@@ -46,16 +46,16 @@ func TestRetainedSegmentsAreNoIncompleteCopy(t *testing.T) {
 	requireRestoredLog(t, Config{SourceDirectories: []string{directory}}, log)
 }
 
-func TestOnlyAMajorityReplacesAnIncompleteCopy(t *testing.T) {
+func TestNoOtherSourceReplacesAnIncompleteCopy(t *testing.T) {
 	t.Parallel()
 	log := buildLog(20)
 	directory := writeVoter(t, "a", log)
 	paths := segmenttest.ListPaths(t, vfs.OS, filepath.Join(directory, voterstore.LogDirectoryName), ".seg")
 	segmenttest.RequireNoError(t, os.Truncate(paths[len(paths)-1], 150))
 	segmenttest.RequireNoError(t, os.Remove(filepath.Join(directory, "synced")))
-	// Two copies of one voter count once.
-	config := Config{SourceDirectories: []string{directory, writeVoter(t, "b", log[:19]), writeVoter(t, "b", log[:19]), writeVoter(t, "d", log[:19])}}
+	// The complete directories are a majority by their names, but one is an older backup.
+	config := Config{SourceDirectories: []string{directory, writeVoter(t, "a", log[:19]), writeVoter(t, "b", log[:19]), writeVoter(t, "d", log[:19])}}
 	requireFailure(t, config, directory, "is an incomplete copy", "--end-offset 19")
-	config.SourceDirectories = append(config.SourceDirectories, writeVoter(t, "c", log))
+	config.SourceDirectories[0] = writeVoter(t, "a", log)
 	requireRestoredLog(t, config, log)
 }

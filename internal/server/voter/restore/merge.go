@@ -184,25 +184,14 @@ func (m *merger) acceptBatch(batch event.Batch, holders branch) {
 	}
 }
 
-// replacesLostEnd reports whether the sources include complete directories of a majority of the incomplete directory's voters, so that one has each acknowledged batch.
-// Fewer may all lag, as the archive does, and no file of the incomplete directory gives an upper bound of its original's end.
-func (m *merger) replacesLostEnd(incomplete *source) bool {
-	names := map[string]bool{}
-	for _, current := range m.sources {
-		if voter := current.survivor; voter != nil && voter.VoterCount > 0 && voter.IncompleteReason == "" && voter.ClusterID == incomplete.survivor.ClusterID {
-			names[voter.Name] = true
-		}
-	}
-	return incomplete.survivor.VoterCount > 0 && 2*len(names) > incomplete.survivor.VoterCount
-}
-
 // findGap returns an error if a source shows that the log continued, or may have, after the merged log's end.
 func (m *merger) findGap() error {
 	var details []string
 	verb := "may have continued"
 	for _, current := range m.sources {
 		if max(current.commitIndex, current.syncedIndex, current.last.Index) <= m.tip.Index {
-			if current.survivor != nil && current.survivor.IncompleteReason != "" && !m.replacesLostEnd(current) {
+			// No file bounds the end of an incomplete copy's original, and each other source may lag or be a backup.
+			if current.survivor != nil && current.survivor.IncompleteReason != "" {
 				details = append(details, fmt.Sprintf("%s is an incomplete copy: %s; copy it again. If the original is lost, add every other survivor, and then omit this --source or pass the --end-offset below", current.name, current.survivor.IncompleteReason))
 			} else if current.survivor != nil && current.survivor.DamagedTailBytes > 0 {
 				details = append(details, current.name+" ends with damaged or unreadable bytes: acknowledged events, or a write that a crash interrupted")
