@@ -19,9 +19,9 @@ import harness
 from harness import expect, run_case, start_process
 from random_faults import Run, rng
 
-# The Go runtime's monitor thread reads the cgroup's CPU limit with pread64 every second. A hung disk does not delay that call,
-# but the injected delay would, and that stops the whole process.
-os.environ["GODEBUG"] = "updatemaxprocs=0"
+# Without this limit, glibc opens a file in /sys to count the CPUs when a new thread needs its ninth arena. A hung disk does not
+# delay that call, but the injected delay of openat would, and the Go runtime then waits for that thread.
+os.environ["MALLOC_ARENA_MAX"] = "64"
 
 
 def cut_links(first, second, is_one_way=False, suffix="drop"):
