@@ -220,6 +220,8 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [loss-500-blank-file-system-in-archive](loss-500-blank-file-system-in-archive.md): `restore` accepted a blank file system in the place of a cluster's directory
 - [loss-540-synced-index-beyond-copy](loss-540-synced-index-beyond-copy.md): The archive hid that a copy lacked its last segment and the sparse index files
 - [loss-541-lagging-survivor-hides-cut-copy](loss-541-lagging-survivor-hides-cut-copy.md): A lagging survivor hid that the copy of the only up-to-date one was truncated
+- [loss-550-older-backup-replaces-cut-copy](loss-550-older-backup-replaces-cut-copy.md): An older backup hid that a copy was truncated
+- [loss-560-not-copied-displaces-replacement](loss-560-not-copied-displaces-replacement.md): A true `--attest-not-copied` also took the name from an intact replacement
 - [wrong-1-stale-end-of-the-log](wrong-1-stale-end-of-the-log.md): A reader stopped at a stale end of the log
 - [wrong-2-incomplete-period](wrong-2-incomplete-period.md): `read --until` omitted the last events of a period that had just ended
 - [wrong-3-metadata-omits-topics](wrong-3-metadata-omits-topics.md): Metadata omitted topics without a quorum
@@ -427,6 +429,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-451-read-ignores-timeout](hang-451-read-ignores-timeout.md): `read` ignored `--timeout` while members had no leader
 - [hang-470-stored-copy-incarnations-refute-voter](hang-470-stored-copy-incarnations-refute-voter.md): An intact voter is refuted by the incarnations that a copy gave its peers (open)
 - [hang-510-calls-fail-in-map-order](hang-510-calls-fail-in-map-order.md): A Producer above its window stalls after a move
+- [hang-551-producers-of-one-client-stall](hang-551-producers-of-one-client-stall.md): Several Producers of one client stall after a move (open)
 - [promise-1-first-follower-read-without-quorum](promise-1-first-follower-read-without-quorum.md): A member's first follower read needed a quorum
 - [promise-2-intact-events-beside-lost-object](promise-2-intact-events-beside-lost-object.md): An unreadable archive failed reads that did not need it
 - [promise-3-upload-without-quorum](promise-3-upload-without-quorum.md): A secure upload omitted results
