@@ -178,8 +178,10 @@ func measurePrebuiltLog(r *run) error {
 // replayPrebuiltLog keeps a reader on each follower in the prebuilt log. One that reaches its end starts again.
 func replayPrebuiltLog(r *run) error {
 	r.logf("replay from offset 0 on every follower")
-	ctx, cancel := context.WithTimeout(r.ctx, replayDuration)
+	// With a deadline, a dial could time out before ctx.Err() reports the end of the replay.
+	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
+	defer time.AfterFunc(replayDuration, cancel).Stop()
 	replays, ctx := errgroup.WithContext(ctx)
 	var totalBytes atomic.Int64
 	for _, follower := range r.cluster.ListMembers().FilterByRole(service.RoleFollower) {
