@@ -53,8 +53,8 @@ func (v *view) verifyFollowerRead(ctx context.Context, current *session) error {
 		return err
 	}
 	lastAppend := v.getLastAppend()
-	isCoveredByTip := !current.appendCheck.isStarted && lastAppend.offset < current.verifiedEndOffset
-	if current.appendCheck.isDue(lastAppend) && !isCoveredByTip {
+	isCoveredByLogPosition := !current.appendCheck.isStarted && lastAppend.offset < current.verifiedEndOffset
+	if current.appendCheck.isDue(lastAppend) && !isCoveredByLogPosition {
 		if err := v.readLastAppend(ctx, current, lastAppend); err != nil {
 			return err
 		}

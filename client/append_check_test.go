@@ -11,7 +11,7 @@ import (
 )
 
 // connectToLogs returns a client that prefers to read from a follower with followerLog and origin, and appends to a gateway with gatewayLog.
-func connectToLogs(t *testing.T, followerLog, gatewayLog *servicetest.Log, origin *service.Origin) *client.Client {
+func connectToLogs(t *testing.T, followerLog, gatewayLog *servicetest.Log, origin *service.LeaderIdentity) *client.Client {
 	backend := followerLog.NewBackend()
 	backend.Inspector = servicetest.Member{Status: service.Status{Role: service.RoleFollower, Origin: origin}}
 	follower, gateway := startServer(t, backend), startServerWithOrigin(t, gatewayLog.NewBackend(), firstOrigin)
@@ -20,7 +20,7 @@ func connectToLogs(t *testing.T, followerLog, gatewayLog *servicetest.Log, origi
 
 func TestReadAfterAnAppendReturnsNoEventOfACopy(t *testing.T) {
 	for name, test := range map[string]struct {
-		origin *service.Origin
+		origin *service.LeaderIdentity
 		// priorConsistency, unless it is the default, is that of a read which leaves an idle session to the copy.
 		priorConsistency client.Consistency
 	}{

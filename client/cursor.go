@@ -91,7 +91,7 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 			return err
 		}
 		for {
-			if write.Ticket == (event.WriteTicket{}) {
+			if write.Ticket == (event.IdempotencyToken{}) {
 				if err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindTicket}, &write.Ticket); err != nil {
 					return err
 				}
@@ -102,7 +102,7 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 				hasUnknownAttempt = !errors.Is(err, ErrVersionConflict) && (hasUnknownAttempt || !isRefusal(err))
 				return err
 			}
-			write.Ticket, hasUnknownAttempt = event.WriteTicket{}, false
+			write.Ticket, hasUnknownAttempt = event.IdempotencyToken{}, false
 		}
 	}
 	if err = service.ValidateCursorName(write.Name); err == nil {

@@ -12,7 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
-var firstOrigin = &service.Origin{Leader: service.Endpoint{Name: "voter-1", Address: "127.0.0.1:7400"}}
+var firstOrigin = &service.LeaderIdentity{Leader: service.Endpoint{Name: "voter-1", Address: "127.0.0.1:7400"}}
 
 // electingFinder refuses lookups with refusal until hasLeader is set.
 type electingFinder struct {
@@ -28,7 +28,7 @@ func (f *electingFinder) FindRequest(ctx context.Context, requestID string) (eve
 	return f.Log.FindRequest(ctx, requestID)
 }
 
-func startServerWithOrigin(t *testing.T, backend service.Backend, origin *service.Origin, members ...service.Member) testServer {
+func startServerWithOrigin(t *testing.T, backend service.Backend, origin *service.LeaderIdentity, members ...service.Member) testServer {
 	status := backend.GetStatus()
 	status.Origin = origin
 	backend.Inspector = servicetest.Member{Status: status, Members: members}
@@ -37,7 +37,7 @@ func startServerWithOrigin(t *testing.T, backend service.Backend, origin *servic
 
 // connectAndStopServer returns a FailFast client that has appended "first" to log through a server
 // that has since stopped. Its only other server has finder and origin.
-func connectAndStopServer(t *testing.T, log *servicetest.Log, finder *electingFinder, origin *service.Origin) *client.Client {
+func connectAndStopServer(t *testing.T, log *servicetest.Log, finder *electingFinder, origin *service.LeaderIdentity) *client.Client {
 	backend := finder.NewBackend()
 	backend.RequestFinder = finder
 	second := startServerWithOrigin(t, backend, origin)
@@ -50,7 +50,7 @@ func connectAndStopServer(t *testing.T, log *servicetest.Log, finder *electingFi
 }
 
 func TestCopyGetsNoAppendOrLookup(t *testing.T) {
-	for name, origin := range map[string]*service.Origin{"without a leader": nil, "with the same leader endpoint": firstOrigin} {
+	for name, origin := range map[string]*service.LeaderIdentity{"without a leader": nil, "with the same leader endpoint": firstOrigin} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			finder := &electingFinder{Log: servicetest.FillLog(t, 3, 1, 1), refusal: problem.Errorf(problem.NoQuorum, "no leader")}

@@ -181,7 +181,7 @@ func TestAppendLeavesAServerThatStallsDuringItsVerification(t *testing.T) {
 	log := servicetest.NewLog()
 	followLeader := func(backend service.Backend, leader string, next testServer) service.Backend {
 		member := advertiseServer(backend, next).Inspector.(servicetest.Member)
-		member.Status.Origin = &service.Origin{Leader: service.Endpoint{Name: leader}}
+		member.Status.Origin = &service.LeaderIdentity{Leader: service.Endpoint{Name: leader}}
 		backend.Inspector = member
 		return backend
 	}

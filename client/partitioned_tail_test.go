@@ -64,7 +64,7 @@ func TestMemberWithoutALeaderDoesNotHideAnArchiveFailure(t *testing.T) {
 	partitioned.Reader = &partitionedReader{Reader: log, sendsIdlePage: true, outageDuration: time.Hour}
 	connected.Reader = archiveFailureReader{log}
 	cluster := newClient(t, client.Config{Timeout: 3 * time.Second},
-		startServerWithOrigin(t, partitioned, nil).address, startServerWithOrigin(t, connected, &service.Origin{}).address)
+		startServerWithOrigin(t, partitioned, nil).address, startServerWithOrigin(t, connected, &service.LeaderIdentity{}).address)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	for _, err := range cluster.Tail(ctx, 0) {
@@ -94,12 +94,12 @@ func TestWaitForOffsetOutlastsOnlyTheLackOfALeader(t *testing.T) {
 	noLeader := problem.Errorf(problem.Lagging, "this member has no leader")
 	for name, test := range map[string]struct {
 		readError      error
-		origin         *service.Origin
+		origin         *service.LeaderIdentity
 		outageDuration time.Duration
 		expected       error
 	}{
 		"no leader":             {noLeader, nil, service.DefaultTimeout + 2*timeout, nil},
-		"lagging with a leader": {noLeader, &service.Origin{}, time.Hour, context.DeadlineExceeded},
+		"lagging with a leader": {noLeader, &service.LeaderIdentity{}, time.Hour, context.DeadlineExceeded},
 		"archive failure":       {problem.NewArchiveFailure("the archive is down"), nil, time.Hour, context.DeadlineExceeded},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -145,7 +145,7 @@ func TestWaitForOffsetRepeatsAReadThatTimedOutWithoutARetry(t *testing.T) {
 	const timeout = time.Second
 	backend := servicetest.FillLog(t, 1, 1, 1).NewBackend()
 	backend.Reader = blockedReader{backend.Reader, time.Now().Add(service.DefaultTimeout + 2*timeout)}
-	cluster := newClient(t, client.Config{Timeout: timeout}, startServerWithOrigin(t, backend, &service.Origin{}).address)
+	cluster := newClient(t, client.Config{Timeout: timeout}, startServerWithOrigin(t, backend, &service.LeaderIdentity{}).address)
 	_, err := cluster.WaitForOffset(t.Context(), time.Unix(1, 0))
 	expectError(t, err, nil)
 }

@@ -11,7 +11,7 @@ import (
 
 const restoreOffset, storedOffset = 4, 6
 
-var restoredClusterID = event.NewClusterID([16]byte{1}, event.Tip{Index: 1, EndOffset: restoreOffset})
+var restoredClusterID = event.NewClusterID([16]byte{1}, event.LogPosition{Index: 1, EndOffset: restoreOffset})
 
 func startRestoredServer(t *testing.T, allowsUnpinnedReads bool) (address string) {
 	backend := servicetest.FillLog(t, 20, 1, 1).NewBackend()

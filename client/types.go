@@ -53,8 +53,10 @@ type (
 	ElectionEvent = service.ElectionEvent
 	// LeaderEvidence is what a voter observed of a silent leader.
 	LeaderEvidence = service.LeaderEvidence
-	// Accusation is one member's evidence against another.
-	Accusation = service.Accusation
+	// SuspicionReport is one member's evidence against another.
+	SuspicionReport = service.SuspicionReport
+	// Accusation is an alias of SuspicionReport.
+	Accusation = SuspicionReport
 	// Impairment is a report that a live member is late, lossy, starved, slow or without UDP.
 	Impairment = service.Impairment
 	// Role is "voter", "follower" or "gateway".

@@ -13,26 +13,26 @@ import (
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
-var errTipRefuted = errors.New("the server's log differs from a batch that this client read")
+var errLogPositionRefuted = errors.New("the server's log differs from a batch that this client read")
 
-// tipAppend is the last append of a batch that the client has read. The leader's index confirms it without the archive.
-type tipAppend struct {
+// logPositionAppend is the last append of a batch that the client has read. The leader's index confirms it without the archive.
+type logPositionAppend struct {
 	acknowledgedAppend
 	endOffset Offset
 }
 
 // observeBatch ignores a nil batch.
-func (a *tipAppend) observeBatch(batch event.Batch) {
+func (a *logPositionAppend) observeBatch(batch event.Batch) {
 	if batch == nil {
 		return
 	}
-	a.observeAppend(event.NewTipAppend(batch), batch.EndOffset())
+	a.observeAppend(event.NewLogPositionAppend(batch), batch.EndOffset())
 }
 
 // observeAppend ignores a zero last.
-func (a *tipAppend) observeAppend(last event.TipAppend, endOffset Offset) {
+func (a *logPositionAppend) observeAppend(last event.LogPositionAppend, endOffset Offset) {
 	if last.RequestID != "" {
-		*a = tipAppend{acknowledgedAppend{requestID: last.RequestID, offset: last.Offset}, endOffset}
+		*a = logPositionAppend{acknowledgedAppend{requestID: last.RequestID, offset: last.Offset}, endOffset}
 	}
 }
 
@@ -49,65 +49,65 @@ func hasReachedOffset(ctx context.Context, current *session, endOffset Offset) b
 	return err == nil && reply.Page.EndOffset >= endOffset
 }
 
-// getTipEvidenceLocked returns an append that ends the batch at the view's tip or follows it.
-// After a filtered page without a TipAppend the client may know none, and the result is zero.
-func (v *view) getTipEvidenceLocked() acknowledgedAppend {
-	if v.tipAppend.endOffset == v.tip.EndOffset {
-		return v.tipAppend.acknowledgedAppend
+// getLogPositionEvidenceLocked returns an append that ends the batch at the view's log position or follows it.
+// After a filtered page without a LogPositionAppend the client may know none, and the result is zero.
+func (v *view) getLogPositionEvidenceLocked() acknowledgedAppend {
+	if v.logPositionAppend.endOffset == v.logPosition.EndOffset {
+		return v.logPositionAppend.acknowledgedAppend
 	}
-	if v.lastAppend.offset >= v.tip.EndOffset {
+	if v.lastAppend.offset >= v.logPosition.EndOffset {
 		return v.lastAppend
 	}
 	return acknowledgedAppend{}
 }
 
-// verifyUnreadableTip provisionally accepts a server that has evidence, and has stated that its archive fails to supply the batch at tip.
-func (v *view) verifyUnreadableTip(ctx context.Context, current *session, tip event.Tip, evidence acknowledgedAppend) error {
+// verifyUnreadableLogPosition provisionally accepts a server that has evidence, and has stated that its archive fails to supply the batch at log position.
+func (v *view) verifyUnreadableLogPosition(ctx context.Context, current *session, logPosition event.LogPosition, evidence acknowledgedAppend) error {
 	if err := evidence.verifyOffset(ctx, current); err != nil {
 		return err
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if !slices.Contains(v.uncomparedTips, tip) {
-		v.uncomparedTips = append(v.uncomparedTips, tip)
+	if !slices.Contains(v.uncomparedLogPositions, logPosition) {
+		v.uncomparedLogPositions = append(v.uncomparedLogPositions, logPosition)
 	}
 	return nil
 }
 
-// startRechecks runs recheckTip for each of v.uncomparedTips.
+// startRechecks runs recheckLogPosition for each of v.uncomparedLogPositions.
 func (v *view) startRechecks(current *session) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	for _, tip := range v.uncomparedTips {
-		go v.recheckTip(current, tip)
+	for _, logPosition := range v.uncomparedLogPositions {
+		go v.recheckLogPosition(current, logPosition)
 	}
 }
 
-// recheckTip repeats compareTip until it has a result or current closes. A mismatch closes current.
-func (v *view) recheckTip(current *session, tip event.Tip) {
+// recheckLogPosition repeats compareLogPosition until it has a result or current closes. A mismatch closes current.
+func (v *view) recheckLogPosition(current *session, logPosition event.LogPosition) {
 	ctx := current.conn.Context()
 	for delay := minHistoryRecheckDelay; ; delay = min(2*delay, maxHistoryRecheckDelay) {
 		if notify.Sleep(ctx, delay); ctx.Err() != nil {
 			return
 		}
-		switch err := compareTipOnNewSession(ctx, current, tip); {
+		switch err := compareLogPositionOnNewSession(ctx, current, logPosition); {
 		case err == nil:
 			v.mutex.Lock()
-			v.uncomparedTips = slices.DeleteFunc(v.uncomparedTips, func(other event.Tip) bool { return other == tip })
+			v.uncomparedLogPositions = slices.DeleteFunc(v.uncomparedLogPositions, func(other event.LogPosition) bool { return other == logPosition })
 			v.mutex.Unlock()
 			return
 		case errors.Is(err, ErrHistoryMismatch):
 			v.mutex.Lock()
-			v.refutedTip = tip
+			v.refutedLogPosition = logPosition
 			v.mutex.Unlock()
-			current.closeWithCause(errTipRefuted)
+			current.closeWithCause(errLogPositionRefuted)
 			return
 		}
 	}
 }
 
-// compareTipOnNewSession does not use current, because a server runs one read or tail at a time for each connection.
-func compareTipOnNewSession(ctx context.Context, current *session, tip event.Tip) error {
+// compareLogPositionOnNewSession does not use current, because a server runs one read or tail at a time for each connection.
+func compareLogPositionOnNewSession(ctx context.Context, current *session, logPosition event.LogPosition) error {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
 	opened, err := current.dialServer(ctx, current.address)
@@ -115,5 +115,5 @@ func compareTipOnNewSession(ctx context.Context, current *session, tip event.Tip
 		return err
 	}
 	defer opened.close()
-	return compareTip(ctx, opened, tip, service.DefaultTimeout)
+	return compareLogPosition(ctx, opened, logPosition, service.DefaultTimeout)
 }

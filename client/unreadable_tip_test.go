@@ -74,7 +74,7 @@ func startClientMovedFromVersion(t *testing.T, version wire.Version, request cli
 	return cluster
 }
 
-func TestUnreadableTipIsCheckedByItsRequestID(t *testing.T) {
+func TestUnreadableLogPositionIsCheckedByItsRequestID(t *testing.T) {
 	for storedID, expected := range map[string]error{"second": nil, "other": client.ErrHistoryMismatch} {
 		t.Run(storedID, func(t *testing.T) {
 			t.Parallel()
@@ -91,7 +91,7 @@ func TestUnreadableTipIsCheckedByItsRequestID(t *testing.T) {
 	}
 }
 
-func TestUnreadableTipOfAFilteredPageIsCheckedByItsRequestID(t *testing.T) {
+func TestUnreadableLogPositionOfAFilteredPageIsCheckedByItsRequestID(t *testing.T) {
 	for storedID, expected := range map[string]error{"second": nil, "other": client.ErrHistoryMismatch} {
 		t.Run(storedID, func(t *testing.T) {
 			t.Parallel()
@@ -115,7 +115,7 @@ func TestTimeoutIsNoArchiveFailure(t *testing.T) {
 	expectError(t, err, client.ErrRefused, client.ErrHistoryMismatch)
 }
 
-func TestUnreadableTipWithoutEvidenceAdmitsNoAppend(t *testing.T) {
+func TestUnreadableLogPositionWithoutEvidenceAdmitsNoAppend(t *testing.T) {
 	t.Parallel()
 	// A filtered page of wire version 2 names no append.
 	request := client.ReadRequest{Filter: client.Filter{Topic: "orders"}}
@@ -128,7 +128,7 @@ func TestUnreadableTipWithoutEvidenceAdmitsNoAppend(t *testing.T) {
 	}
 }
 
-func TestUnreadableTipIsComparedOnceItIsReadable(t *testing.T) {
+func TestUnreadableLogPositionIsComparedOnceItIsReadable(t *testing.T) {
 	t.Parallel()
 	var isReadable atomic.Bool
 	cluster := startMovedClient(t, client.ReadRequest{}, newRecoveringArchive(&isReadable), "other", "second")
@@ -142,7 +142,7 @@ func TestUnreadableTipIsComparedOnceItIsReadable(t *testing.T) {
 	}
 }
 
-func TestTailEndsOnceUnreadableTipIsRefuted(t *testing.T) {
+func TestTailEndsOnceUnreadableLogPositionIsRefuted(t *testing.T) {
 	t.Parallel()
 	var isReadable atomic.Bool
 	cluster := startMovedClient(t, client.ReadRequest{}, newRecoveringArchive(&isReadable), "other", "second")

@@ -18,24 +18,24 @@ type view struct {
 	mutex sync.Mutex
 	// endOffset is the MinEndOffset of later reads.
 	endOffset Offset
-	// tip is the highest batch with events that was read. Its checksum covers all earlier batches.
-	tip        event.Tip
-	lastAppend acknowledgedAppend
-	// tipAppend is the last append of tip's batch, or of an earlier one if tip came from a filtered page that did not name it.
-	tipAppend tipAppend
-	// uncomparedTips are those for which verifyUnreadableTip stood in, and which no server has shown since.
-	uncomparedTips []event.Tip
-	// refutedTip is zero, or one of them that an accepted server turned out to lack. Each new session must show it.
-	refutedTip event.Tip
+	// logPosition is the highest batch with events that was read. Its checksum covers all earlier batches.
+	logPosition event.LogPosition
+	lastAppend  acknowledgedAppend
+	// logPositionAppend is the last append of log position's batch, or of an earlier one if log position came from a filtered page that did not name it.
+	logPositionAppend logPositionAppend
+	// uncomparedLogPositions are those for which verifyUnreadableLogPosition stood in, and which no server has shown since.
+	uncomparedLogPositions []event.LogPosition
+	// refutedLogPosition is zero, or one of them that an accepted server turned out to lack. Each new session must show it.
+	refutedLogPosition event.LogPosition
 	// leader and voters are those of the last server that verifyLeader accepted.
 	leader service.Endpoint
 	voters service.VoterSet
 }
 
-func (v *view) getPosition() (endOffset Offset, tip event.Tip) {
+func (v *view) getPosition() (endOffset Offset, logPosition event.LogPosition) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.endOffset, v.tip
+	return v.endOffset, v.logPosition
 }
 
 func (v *view) observeReceipt(requestID string, receipt Receipt) {
@@ -51,21 +51,21 @@ func (v *view) observeReceipt(requestID string, receipt Receipt) {
 func (v *view) observePage(page service.Page) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	var tipBatch event.Batch
-	defer func() { v.tipAppend.observeBatch(tipBatch) }()
+	var logPositionBatch event.Batch
+	defer func() { v.logPositionAppend.observeBatch(logPositionBatch) }()
 	for _, batch := range page.Batches {
-		if batch.Index() == v.tip.Index && batch.Tip() != v.tip || batch.Index() == v.tip.Index+1 && !batch.Follows(v.tip) {
-			return newHistoryError(v.tip)
+		if batch.Index() == v.logPosition.Index && batch.LogPosition() != v.logPosition || batch.Index() == v.logPosition.Index+1 && !batch.Follows(v.logPosition) {
+			return newHistoryError(v.logPosition)
 		}
-		if batch.Index() > v.tip.Index && batch.EventCount() > 0 {
-			v.tip, tipBatch = batch.Tip(), batch
+		if batch.Index() > v.logPosition.Index && batch.EventCount() > 0 {
+			v.logPosition, logPositionBatch = batch.LogPosition(), batch
 		}
 	}
-	if page.Selection != nil && page.Selection.Tip.Index > v.tip.Index {
-		v.tip = page.Selection.Tip
+	if page.Selection != nil && page.Selection.LogPosition.Index > v.logPosition.Index {
+		v.logPosition = page.Selection.LogPosition
 	}
-	if page.Selection != nil && page.Selection.Tip == v.tip {
-		v.tipAppend.observeAppend(page.Selection.TipAppend, v.tip.EndOffset)
+	if page.Selection != nil && page.Selection.LogPosition == v.logPosition {
+		v.logPositionAppend.observeAppend(page.Selection.LogPositionAppend, v.logPosition.EndOffset)
 	}
 	// An empty page's NextOffset repeats the request's From, which may lie beyond the log.
 	if page.NextOffset > page.From {
@@ -84,19 +84,19 @@ func (v *view) verifyHistory(ctx context.Context, current *session) error {
 		return nil
 	}
 	v.mutex.Lock()
-	tip, refutedTip, evidence := v.tip, v.refutedTip, v.getTipEvidenceLocked()
+	logPosition, refutedLogPosition, evidence := v.logPosition, v.refutedLogPosition, v.getLogPositionEvidenceLocked()
 	v.mutex.Unlock()
-	if err := compareTip(ctx, current, refutedTip, service.DefaultTimeout); err != nil {
+	if err := compareLogPosition(ctx, current, refutedLogPosition, service.DefaultTimeout); err != nil {
 		return err
 	}
-	err := compareTip(ctx, current, tip, historyReadTimeout)
+	err := compareLogPosition(ctx, current, logPosition, historyReadTimeout)
 	if errors.Is(err, ErrLagging) && !problem.IsArchiveFailure(err) {
-		err = compareTip(ctx, current, tip, service.DefaultTimeout)
+		err = compareLogPosition(ctx, current, logPosition, service.DefaultTimeout)
 	}
 	if err == nil {
-		current.verifiedEndOffset = tip.EndOffset
+		current.verifiedEndOffset = logPosition.EndOffset
 	} else if problem.IsArchiveFailure(err) && evidence.requestID != "" {
-		err = v.verifyUnreadableTip(ctx, current, tip, evidence)
+		err = v.verifyUnreadableLogPosition(ctx, current, logPosition, evidence)
 	}
 	if err != nil {
 		return err
@@ -106,24 +106,24 @@ func (v *view) verifyHistory(ctx context.Context, current *session) error {
 	return nil
 }
 
-// compareTip succeeds if the server shows the batch at tip within timeout, or if tip is zero.
-func compareTip(ctx context.Context, current *session, tip event.Tip, timeout time.Duration) error {
-	if tip.EndOffset == 0 {
+// compareLogPosition succeeds if the server shows the batch at log position within timeout, or if log position is zero.
+func compareLogPosition(ctx context.Context, current *session, logPosition event.LogPosition, timeout time.Duration) error {
+	if logPosition.EndOffset == 0 {
 		return nil
 	}
-	reply, err := readCommittedEvent(ctx, current, tip.EndOffset-1, timeout)
+	reply, err := readCommittedEvent(ctx, current, logPosition.EndOffset-1, timeout)
 	if err != nil {
 		return err
 	}
-	// A token that is limited to topics gets only the tip of the batch.
-	hasTip := reply.Page.Selection != nil && reply.Page.Selection.Tip == tip
-	if !hasTip && !slices.ContainsFunc(reply.Page.Batches, func(batch event.Batch) bool { return batch.Tip() == tip }) {
-		return newHistoryError(tip)
+	// A token that is limited to topics gets only the log position of the batch.
+	hasLogPosition := reply.Page.Selection != nil && reply.Page.Selection.LogPosition == logPosition
+	if !hasLogPosition && !slices.ContainsFunc(reply.Page.Batches, func(batch event.Batch) bool { return batch.LogPosition() == logPosition }) {
+		return newHistoryError(logPosition)
 	}
 	return nil
 }
 
-func newHistoryError(tip event.Tip) error {
+func newHistoryError(logPosition event.LogPosition) error {
 	return fmt.Errorf("%w: its log through offset %d differs from what this client read; find out whether the cluster was restored before reading on",
-		ErrHistoryMismatch, max(tip.EndOffset, 1)-1)
+		ErrHistoryMismatch, max(logPosition.EndOffset, 1)-1)
 }

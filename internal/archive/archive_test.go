@@ -110,10 +110,10 @@ func TestReadsEqualAScanOfTheLog(t *testing.T) {
 	for _, batchCount := range []int{1, 7, 1000} {
 		store, catalog, _ := buildArchive(t, log, batchCount)
 		for range 500 {
-			tip := log[random.IntN(len(log)-10)].Tip()
-			start := []feedplan.Position{feedplan.AtIndex(tip.Index), feedplan.AtOffset(tip.EndOffset), feedplan.AtTimestamp(tip.Timestamp - 1)}[random.IntN(3)]
+			logPosition := log[random.IntN(len(log)-10)].LogPosition()
+			start := []feedplan.Position{feedplan.AtIndex(logPosition.Index), feedplan.AtOffset(logPosition.EndOffset), feedplan.AtTimestamp(logPosition.Timestamp - 1)}[random.IntN(3)]
 			query := feedplan.NewQuery(start, 1<<random.IntN(19))
-			expected := query.TrimBatches(log[slices.IndexFunc(log, func(batch event.Batch) bool { return start.IsReachedBy(batch.Tip()) }):])
+			expected := query.TrimBatches(log[slices.IndexFunc(log, func(batch event.Batch) bool { return start.IsReachedBy(batch.LogPosition()) }):])
 			store.readCount.Store(0)
 			actual, err := NewReader(store, time.Minute).ReadBatches(t.Context(), catalog, query)
 			if err != nil || len(actual) == 0 || len(actual) > len(expected) || !segmenttest.AreEqual(actual, expected[:len(actual)]) || store.readCount.Load() > 4 {
@@ -139,7 +139,7 @@ func TestRecordOfAYearIsSmall(t *testing.T) {
 	// Objects that the final catalog has dropped again are skipped.
 	for number := uint64(4096); float64(number) < objectCount; number++ {
 		if number%256 == 0 || float64(number) > objectCount-512 {
-			end := event.Tip{Index: event.Index(number) << 14, EndOffset: event.Offset(number) << 17, Term: 1000, Timestamp: math.MaxInt64}
+			end := event.LogPosition{Index: event.Index(number) << 14, EndOffset: event.Offset(number) << 17, Term: 1000, Timestamp: math.MaxInt64}
 			record.Catalog = record.addObject(Reference{Number: number, End: end, IndexBytes: maxIndexBytes}, maxObjectBytes)
 		}
 	}
@@ -246,7 +246,7 @@ func TestLeaderIsTheLastUploader(t *testing.T) {
 func newTestWindow(freeBytes int64) Window {
 	window := Window{SegmentBytes: 1, MaxBytes: 8, FreeBytes: freeBytes}
 	for index := range 10 {
-		window.SegmentBases = append(window.SegmentBases, event.Tip{Index: event.Index(10 * index), EndOffset: event.Offset(100 * index)})
+		window.SegmentBases = append(window.SegmentBases, event.LogPosition{Index: event.Index(10 * index), EndOffset: event.Offset(100 * index)})
 	}
 	return window
 }

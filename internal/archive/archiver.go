@@ -29,7 +29,7 @@ type Voter interface {
 	WriteState(ctx context.Context, write service.StateWrite) (event.Index, error)
 
 	// GetBase describes the log before the first batch on the disk.
-	GetBase() event.Tip
+	GetBase() event.LogPosition
 	GetFreeBytes() int64
 	// SelectPrefix returns the last batch that the disk can do without, which is at most
 	// archivedIndex. It ends a segment.
@@ -83,8 +83,8 @@ type Archiver struct {
 	uploadThrottle, repairThrottle uploadThrottle
 	// damagedRead, unless nil, is the latest read that found damage.
 	damagedRead atomic.Pointer[feedplan.Query]
-	// oldestPending is the tip of the first batch with events that were not archived at the last measurement, or zero.
-	oldestPending atomic.Pointer[event.Tip]
+	// oldestPending is the log position of the first batch with events that were not archived at the last measurement, or zero.
+	oldestPending atomic.Pointer[event.LogPosition]
 	freeBytes     atomic.Int64
 }
 
@@ -92,7 +92,7 @@ type Archiver struct {
 func NewArchiver(config Config) *Archiver {
 	config.Store = guardedStore{Store: config.Store, checkAcceptance: config.checkAcceptance}
 	a := &Archiver{config: config, voter: config.Voter, reader: NewReader(config.Store, readTimeout), derivedReader: newRangeReader(config.Store, readTimeout)}
-	a.oldestPending.Store(&event.Tip{})
+	a.oldestPending.Store(&event.LogPosition{})
 	return a
 }
 

@@ -11,13 +11,13 @@ func FuzzParseBlock(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	batch := event.BuildBatch(event.Tip{}, 1, 0, 1, []event.Append{request})
+	batch := event.BuildBatch(event.LogPosition{}, 1, 0, 1, []event.Append{request})
 	f.Add([]byte(batch))
 	f.Fuzz(func(t *testing.T, contents []byte) {
 		if len(contents) < event.BatchHeaderBytes {
 			return // decodeObjectIndex rejects such a length.
 		}
-		if _, err := (block{end: batch.Tip()}).parseBatches(contents); (err == nil) != (string(contents) == string(batch)) {
+		if _, err := (block{end: batch.LogPosition()}).parseBatches(contents); (err == nil) != (string(contents) == string(batch)) {
 			t.Fatalf("the error is %v, expected one exactly for contents that differ from the block", err)
 		}
 	})

@@ -31,7 +31,7 @@ type Reference struct {
 	ClusterID event.ClusterID
 	// Number counts objects from 1.
 	Number uint64
-	End    event.Tip
+	End    event.LogPosition
 	// The index has the chained checksum of each block, so its hash covers the whole object.
 	IndexBytes int64
 	IndexHash  uint64
@@ -89,7 +89,7 @@ func (c Catalog) findSpan(position feedplan.Position) (found span, exists bool) 
 
 // encode writes the following. Its container has the format version.
 //
-//	total bytes uvarint | count uvarint | (cluster ID, number uvarint, end tip, index bytes uvarint, index hash u64)...
+//	total bytes uvarint | count uvarint | (cluster ID, number uvarint, end log position, index bytes uvarint, index hash u64)...
 func (c Catalog) encode(encoder *wire.Encoder) {
 	encoder.PutUvarint(uint64(c.TotalBytes))
 	encoder.PutUvarint(uint64(len(c.references)))
@@ -106,7 +106,7 @@ func decodeCatalog(decoder *wire.Decoder) Catalog {
 	decoded := Catalog{TotalBytes: int64(decoder.ReadUvarint())}
 	for count := decoder.ReadCount(); len(decoded.references) < count && decoder.Err() == nil; {
 		current := Reference{
-			ClusterID: event.DecodeClusterID(decoder), Number: decoder.ReadUvarint(), End: event.DecodeTip(decoder),
+			ClusterID: event.DecodeClusterID(decoder), Number: decoder.ReadUvarint(), End: event.DecodeLogPosition(decoder),
 			IndexBytes: int64(decoder.ReadUvarint()), IndexHash: decoder.ReadUint64(),
 		}
 		if current.Number <= decoded.GetLast().Number || current.IndexBytes <= 0 || current.IndexBytes > maxIndexBytes {

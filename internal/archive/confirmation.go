@@ -41,7 +41,7 @@ func (a *Archiver) ConfirmRange(ctx context.Context, after, limit event.Index, r
 	if limit > max(after, catalog.GetLast().End.Index) {
 		batches, err := read(ctx, limit-1, limit)
 		if err == nil {
-			catalog, err = a.listCatalog(ctx, batches[0].Tip())
+			catalog, err = a.listCatalog(ctx, batches[0].LogPosition())
 		}
 		if err != nil {
 			return after, err

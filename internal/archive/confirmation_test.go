@@ -19,7 +19,7 @@ import (
 func buildBlockArchive(t *testing.T) (*Archiver, *memoryStore, *memoryVoter, []Reference) {
 	voter := &memoryVoter{}
 	for range 30 {
-		voter.log = append(voter.log, segmenttest.BuildBatch(segmenttest.GetTip(voter.log), 1, 0, make([]byte, blockBytes/2)))
+		voter.log = append(voter.log, segmenttest.BuildBatch(segmenttest.GetLogPosition(voter.log), 1, 0, make([]byte, blockBytes/2)))
 	}
 	store, catalog, objects := buildArchive(t, voter.log, 10)
 	voter.record = Record{Catalog: catalog, Uploader: "b"}
@@ -72,11 +72,11 @@ func TestEveryRemovalRepairsTheArchivedCopyFirst(t *testing.T) {
 			},
 			"read error": func(store *memoryStore, _ *memoryVoter, object Reference) { makeUnreadable(store, object) },
 			"changed byte in the block of the base": func(store *memoryStore, voter *memoryVoter, object Reference) {
-				voter.base = voter.log[14].Tip()
+				voter.base = voter.log[14].LogPosition()
 				damageStoredBatch(store, object, voter.log[15])
 			},
 			"changed index before the base": func(store *memoryStore, voter *memoryVoter, object Reference) {
-				voter.base = voter.log[14].Tip()
+				voter.base = voter.log[14].LogPosition()
 				stored, _ := store.objects.Load(object.GetKey())
 				stored.([]byte)[10]++
 			},
@@ -95,7 +95,7 @@ func TestEveryRemovalRepairsTheArchivedCopyFirst(t *testing.T) {
 
 func TestOnlyDamageToStoredBatchesStopsTheirRemoval(t *testing.T) {
 	archiver, store, voter, objects := buildBlockArchive(t)
-	voter.base, voter.removableIndex = voter.log[13].Tip(), 16
+	voter.base, voter.removableIndex = voter.log[13].LogPosition(), 16
 	damageStoredBatch(store, objects[1], voter.log[10])
 	segmenttest.RequireNoError(t, archiver.removeArchivedPrefix(t.Context(), voter.record))
 

@@ -48,10 +48,10 @@ func TestFinalUploadCompletesTheArchiveOnce(t *testing.T) {
 	archiver, store, voter, _ := buildRecordedArchive(t, 3)
 	archiver.config.WindowBytes = minWindowSegmentCount * blockBytes
 	store.afterPut = func(key string) { t.Errorf("%s was written, although the log ends with the archive's record", key) }
-	segmenttest.RequireNoError(t, archiver.UploadRemainder(t.Context(), segmenttest.GetTip(voter.log)))
+	segmenttest.RequireNoError(t, archiver.UploadRemainder(t.Context(), segmenttest.GetLogPosition(voter.log)))
 
 	store.afterPut, voter.log = nil, segmenttest.ExtendLog(voter.log, 1, 1000, 0)
-	commit := voter.log[len(voter.log)-2].Tip()
+	commit := voter.log[len(voter.log)-2].LogPosition()
 	segmenttest.RequireNoError(t, archiver.UploadRemainder(t.Context(), commit))
 	if catalogs := findHistories(t, store).Catalogs; len(catalogs) != 1 || catalogs[0].GetLast().End != commit || catalogs[0].GetLast().Number < 5 {
 		t.Errorf("the archive has %+v, expected several more objects that end at %+v", catalogs, commit)
@@ -77,7 +77,7 @@ func TestPrefixIsConfirmedOnlyAsFarAsTheArchiveHasIt(t *testing.T) {
 	segmenttest.RequireNoError(t, NewReader(store, time.Minute).scanObject(t.Context(), objects[7], pacing{}, func([]event.Batch) {}))
 
 	// This voter cannot write an object again whose first batch it has removed.
-	voter.base = voter.log[objects[6].End.Index].Tip()
+	voter.base = voter.log[objects[6].End.Index].LogPosition()
 	store.objects.Delete(objects[7].GetKey())
 	requireConfirmation(voter.base.Index)
 
@@ -98,10 +98,10 @@ func TestVoterUsesOnlyItsOwnHistoryInTheArchive(t *testing.T) {
 	for key, contents := range ownStore.objects.Range {
 		store.objects.Store(key, contents)
 	}
-	voter.base = segmenttest.GetTip(own)
+	voter.base = segmenttest.GetLogPosition(own)
 	segmenttest.RequireNoError(t, archiver.probeArchive(t.Context(), Record{}))
 	batches, err := archiver.ReadArchive(t.Context(), feedplan.NewQuery(feedplan.AtIndex(6), 1))
-	if err != nil || batches[0].Tip() != own[5].Tip() {
+	if err != nil || batches[0].LogPosition() != own[5].LogPosition() {
 		t.Errorf("a read without the replicated state returned a copy's batch, or %v", err)
 	}
 }

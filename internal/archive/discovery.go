@@ -33,7 +33,7 @@ func (l Listing) HasObjects() bool { return len(l.objects) > 0 }
 func (l Listing) ListVoterNames() []string { return l.voterNames }
 
 // FindLastMove returns the highest term before end's that was passed to Writer.RecordMove.
-func (l Listing) FindLastMove(end event.Tip) (term event.Term, isFound bool) {
+func (l Listing) FindLastMove(end event.LogPosition) (term event.Term, isFound bool) {
 	for _, current := range l.moveTerms {
 		if current < end.Term {
 			term, isFound = max(term, current), true
@@ -151,7 +151,7 @@ func (r *Reader) FindHistories(ctx context.Context, listing Listing) (found Hist
 		isKnown := false
 		for _, known := range found.Catalogs {
 			if err == nil && !isKnown {
-				isKnown, err = r.containsTip(ctx, known, catalog.GetLast().End)
+				isKnown, err = r.containsLogPosition(ctx, known, catalog.GetLast().End)
 			}
 		}
 		switch {
@@ -166,10 +166,10 @@ func (r *Reader) FindHistories(ctx context.Context, listing Listing) (found Hist
 	return found, nil
 }
 
-// MayContainTip reports whether the log that ends at tip is a prefix of one of histories, or damage hides that.
-func (r *Reader) MayContainTip(ctx context.Context, histories Histories, tip event.Tip) (bool, error) {
+// MayContainLogPosition reports whether the log that ends at log position is a prefix of one of histories, or damage hides that.
+func (r *Reader) MayContainLogPosition(ctx context.Context, histories Histories, logPosition event.LogPosition) (bool, error) {
 	for _, catalog := range histories.Catalogs {
-		if isFound, err := r.containsTip(ctx, catalog, tip); isFound || errors.Is(err, ErrDamaged) {
+		if isFound, err := r.containsLogPosition(ctx, catalog, logPosition); isFound || errors.Is(err, ErrDamaged) {
 			return true, nil
 		} else if err != nil {
 			return false, err
@@ -181,7 +181,7 @@ func (r *Reader) MayContainTip(ctx context.Context, histories Histories, tip eve
 // ContainsHistories reports whether each of histories is proven to be a prefix of catalog's log.
 func (r *Reader) ContainsHistories(ctx context.Context, catalog Catalog, histories Histories) (bool, error) {
 	for _, other := range histories.Catalogs {
-		if isFound, err := r.containsTip(ctx, catalog, other.GetLast().End); err != nil && !errors.Is(err, ErrDamaged) {
+		if isFound, err := r.containsLogPosition(ctx, catalog, other.GetLast().End); err != nil && !errors.Is(err, ErrDamaged) {
 			return false, err
 		} else if !isFound {
 			return false, nil
@@ -190,15 +190,15 @@ func (r *Reader) ContainsHistories(ctx context.Context, catalog Catalog, histori
 	return histories.Damage == nil, nil
 }
 
-// containsTip reports whether the log that ends at tip is a prefix of catalog's.
-func (r *Reader) containsTip(ctx context.Context, catalog Catalog, tip event.Tip) (bool, error) {
-	if tip.Index > catalog.GetLast().End.Index {
+// containsLogPosition reports whether the log that ends at log position is a prefix of catalog's.
+func (r *Reader) containsLogPosition(ctx context.Context, catalog Catalog, logPosition event.LogPosition) (bool, error) {
+	if logPosition.Index > catalog.GetLast().End.Index {
 		return false, nil
 	}
-	found, err := r.findObject(ctx, catalog, feedplan.AtIndex(tip.Index))
-	if err != nil || found.last.End.Index == tip.Index {
-		return err == nil && found.last.End == tip, err
+	found, err := r.findObject(ctx, catalog, feedplan.AtIndex(logPosition.Index))
+	if err != nil || found.last.End.Index == logPosition.Index {
+		return err == nil && found.last.End == logPosition, err
 	}
-	batches, err := r.ReadBatches(ctx, catalog, feedplan.NewQuery(feedplan.AtIndex(tip.Index), 1))
-	return err == nil && batches[0].Tip() == tip, err
+	batches, err := r.ReadBatches(ctx, catalog, feedplan.NewQuery(feedplan.AtIndex(logPosition.Index), 1))
+	return err == nil && batches[0].LogPosition() == logPosition, err
 }

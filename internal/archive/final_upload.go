@@ -12,7 +12,7 @@ import (
 // UploadRemainder uploads the unarchived batches through commit, for a voter that stops. It needs no
 // quorum, because it records nothing: a restore finds the objects by their keys, and a cluster that
 // resumes uploads the same batches again.
-func (a *Archiver) UploadRemainder(ctx context.Context, commit event.Tip) error {
+func (a *Archiver) UploadRemainder(ctx context.Context, commit event.LogPosition) error {
 	record, err := a.readRecord()
 	if err != nil {
 		return err

@@ -56,7 +56,7 @@ func TestVoterWritesNothingUntilItIsAccepted(t *testing.T) {
 	voter.log = segmenttest.ExtendLog(voter.log, 1, 10, 0)
 	writers := []func() error{
 		func() error { return archiver.probeArchive(t.Context(), voter.record) },
-		func() error { return archiver.UploadRemainder(t.Context(), segmenttest.GetTip(voter.log)) },
+		func() error { return archiver.UploadRemainder(t.Context(), segmenttest.GetLogPosition(voter.log)) },
 		func() error { return archiver.WriteDerivedObject(t.Context(), "key-index/a/0", []byte("pages")) },
 		func() error {
 			store.objects.Delete(objects[2].GetKey())
@@ -82,7 +82,7 @@ func TestOnlyAMoveOfAllVotersIsRecorded(t *testing.T) {
 		segmenttest.RequireNoError(t, archiver.registerVoter(t.Context()))
 		segmenttest.RequireNoError(t, archiver.recordPendingMove(t.Context(), archiver.newWriter(testClusterID), 1, 8))
 		listings, err := archiver.reader.ListClusters(t.Context(), testClusterID)
-		if term, isFound := listings[testClusterID].FindLastMove(event.Tip{Term: 8}); err != nil || isFound != expected || isFound && term != 7 {
+		if term, isFound := listings[testClusterID].FindLastMove(event.LogPosition{Term: 8}); err != nil || isFound != expected || isFound && term != 7 {
 			t.Fatalf("FindLastMove returned %d and %t after the error %v", term, isFound, err)
 		}
 	}
@@ -122,7 +122,7 @@ func TestMoveIsRecordedBeforeTheFirstUpload(t *testing.T) {
 	voter.log = segmenttest.ExtendLog(voter.log, 2, 10, 0)
 	var keys []string
 	store.afterPut = func(key string) { keys = append(keys, key) }
-	segmenttest.RequireNoError(t, NewArchiver(config).UploadRemainder(t.Context(), segmenttest.GetTip(voter.log)))
+	segmenttest.RequireNoError(t, NewArchiver(config).UploadRemainder(t.Context(), segmenttest.GetLogPosition(voter.log)))
 	firstObject := slices.IndexFunc(keys, func(key string) bool { return strings.Contains(key, "/objects/") })
 	if firstObject < 0 || !slices.Contains(keys[:firstObject], getMoveKey(testClusterID, 1)) {
 		t.Errorf("the voter wrote %q, expected the move before the objects", keys)
@@ -201,7 +201,7 @@ func TestVoterThatReachesTheArchiveLateRaisesTheMoveTerm(t *testing.T) {
 		t.Helper()
 		segmenttest.RequireNoError(t, archiver.probeArchive(t.Context(), voter.record))
 		listings, err := archiver.reader.ListClusters(t.Context(), testClusterID)
-		if term, _ := listings[testClusterID].FindLastMove(event.Tip{Term: 99}); err != nil || term != expected {
+		if term, _ := listings[testClusterID].FindLastMove(event.LogPosition{Term: 99}); err != nil || term != expected {
 			t.Fatalf("the last move follows term %d, expected %d; the error is %v", term, expected, err)
 		}
 	}

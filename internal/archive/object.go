@@ -16,7 +16,7 @@ import (
 // An object is an index, framed by vfs.EncodeChecksummed, and then consecutive event.Batch values
 // with nothing between them. A block is the batches that one ranged read fetches at least.
 //
-//	index   version u8 | catalog of the earlier objects | block count uvarint | (length uvarint, end tip)...
+//	index   version u8 | catalog of the earlier objects | block count uvarint | (length uvarint, end log position)...
 const (
 	objectVersion = 1
 	blockBytes    = 64 << 10
@@ -37,7 +37,7 @@ type objectIndex struct {
 
 // block is the batches after previous, through end. Its position counts from the end of the index.
 type block struct {
-	previous, end    event.Tip
+	previous, end    event.LogPosition
 	position, length int64
 }
 
@@ -46,7 +46,7 @@ func (b block) getEndPosition() int64 { return b.position + b.length }
 // parseBatches verifies that contents are exactly the block's batches.
 func (b block) parseBatches(contents []byte) ([]event.Batch, error) {
 	batches, err := event.ParseBatches(contents)
-	if err == nil && (!batches[0].Follows(b.previous) || feedplan.GetLastTip(batches) != b.end) {
+	if err == nil && (!batches[0].Follows(b.previous) || feedplan.GetLastLogPosition(batches) != b.end) {
 		err = fmt.Errorf("%w: batches %d to %d differ from the index", event.ErrCorruptBatch, b.previous.Index+1, b.end.Index)
 	}
 	return batches, err
@@ -60,7 +60,7 @@ func (x *objectIndex) getLastBlock() block {
 	return x.blocks[len(x.blocks)-1]
 }
 
-func (x *objectIndex) addBlock(length int64, end event.Tip) {
+func (x *objectIndex) addBlock(length int64, end event.LogPosition) {
 	last := x.getLastBlock()
 	x.blocks = append(x.blocks, block{previous: last.end, end: end, position: last.getEndPosition(), length: length})
 }
@@ -93,7 +93,7 @@ func decodeObjectIndex(encoded []byte) (*objectIndex, error) {
 		if length < event.BatchHeaderBytes || length > blockBytes+event.MaxBatchBytes {
 			decoder.Failf("a block has %d bytes", length)
 		}
-		decoded.addBlock(int64(length), event.DecodeTip(decoder))
+		decoded.addBlock(int64(length), event.DecodeLogPosition(decoder))
 	}
 	return decoded, decoder.Finish()
 }
@@ -112,7 +112,7 @@ func buildObject(earlier Catalog, batches []event.Batch) (index *objectIndex, co
 	parts, length := make([][]byte, 1, 1+len(batches)), 0
 	for i, batch := range batches {
 		if parts, length = append(parts, batch), length+len(batch); length >= blockBytes || i == len(batches)-1 {
-			index.addBlock(int64(length), batch.Tip())
+			index.addBlock(int64(length), batch.LogPosition())
 			length = 0
 		}
 	}

@@ -39,11 +39,11 @@ func (a *Archiver) probeArchive(ctx context.Context, record Record) error {
 	return writer.checkStoreIdentity(ctx, Catalog{})
 }
 
-// listCatalog finds the objects of this voter's log through tip without the replicated state. That
+// listCatalog finds the objects of this voter's log through log position without the replicated state. That
 // breaks a cycle: a lost state is rebuilt from the archive, whose catalog is in that state.
-func (a *Archiver) listCatalog(ctx context.Context, tip event.Tip) (Catalog, error) {
+func (a *Archiver) listCatalog(ctx context.Context, logPosition event.LogPosition) (Catalog, error) {
 	if listed := a.listedCatalog.Load(); listed != nil {
-		if isFound, _ := a.reader.containsTip(ctx, *listed, tip); isFound { // The listing repeats an error.
+		if isFound, _ := a.reader.containsLogPosition(ctx, *listed, logPosition); isFound { // The listing repeats an error.
 			return *listed, nil
 		}
 	}
@@ -54,22 +54,22 @@ func (a *Archiver) listCatalog(ctx context.Context, tip event.Tip) (Catalog, err
 	}
 	histories, err := a.reader.FindHistories(ctx, listings[clusterID])
 	for _, catalog := range histories.Catalogs {
-		isFound, readError := a.reader.containsTip(ctx, catalog, tip)
+		isFound, readError := a.reader.containsLogPosition(ctx, catalog, logPosition)
 		if err = cmp.Or(err, readError); isFound {
-			// Beyond tip, this history may be a copy's.
-			if tip.Index >= a.voter.GetBase().Index {
+			// Beyond log position, this history may be a copy's.
+			if logPosition.Index >= a.voter.GetBase().Index {
 				a.listedCatalog.Store(&catalog)
 			}
 			return catalog, nil
 		}
 	}
 	return Catalog{}, cmp.Or(err, histories.Damage,
-		fmt.Errorf("the archive %s lacks this voter's log of cluster %s through offset %d; check --archive", a.config.Store, clusterID, tip.EndOffset))
+		fmt.Errorf("the archive %s lacks this voter's log of cluster %s through offset %d; check --archive", a.config.Store, clusterID, logPosition.EndOffset))
 }
 
 // listSourceCatalog is listCatalog for a restored cluster before its first upload, whose log through base is in the objects of earlier clusters.
 // It uses a catalog that ends exactly at base, because later objects may be of another history.
-func (a *Archiver) listSourceCatalog(ctx context.Context, base event.Tip) (isFound bool) {
+func (a *Archiver) listSourceCatalog(ctx context.Context, base event.LogPosition) (isFound bool) {
 	listings, _ := a.reader.ListClusters(ctx, event.ClusterID{}) // The caller reports the error of listCatalog, and retries.
 	for _, listing := range listings {
 		for _, object := range listing.objects {

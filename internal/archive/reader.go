@@ -49,7 +49,7 @@ func (r *Reader) ReadBatches(ctx context.Context, catalog Catalog, query feedpla
 	if err != nil {
 		return nil, err
 	}
-	first := slices.IndexFunc(batches, func(batch event.Batch) bool { return query.Start.IsReachedBy(batch.Tip()) })
+	first := slices.IndexFunc(batches, func(batch event.Batch) bool { return query.Start.IsReachedBy(batch.LogPosition()) })
 	return slices.Clone(query.TrimBatches(batches[first:])), nil
 }
 

@@ -150,12 +150,12 @@ func (a *Archiver) rewriteObject(ctx context.Context, found span, after event.In
 // collectBatches returns the batches of the damaged object found.last. Segments do not end where objects
 // do, so read may lack its first or last batches. Those come from the object, if they are intact there.
 func (a *Archiver) collectBatches(ctx context.Context, found span, after event.Index, read LogReader) (batches []event.Batch, _ error) {
-	for isLocal := found.previous.End.Index >= after; found.getTipAfter(batches).Index < found.last.End.Index; isLocal = !isLocal {
+	for isLocal := found.previous.End.Index >= after; found.getLogPositionAfter(batches).Index < found.last.End.Index; isLocal = !isLocal {
 		if !isLocal {
 			batches = a.reader.appendIntactBatches(ctx, found, batches)
 			continue
 		}
-		local, err := read(ctx, found.getTipAfter(batches).Index, found.last.End.Index)
+		local, err := read(ctx, found.getLogPositionAfter(batches).Index, found.last.End.Index)
 		if err != nil {
 			return nil, err
 		}
@@ -164,10 +164,10 @@ func (a *Archiver) collectBatches(ctx context.Context, found span, after event.I
 	return batches, nil
 }
 
-// getTipAfter returns the tip of the log after batches, which start s.
-func (s span) getTipAfter(batches []event.Batch) event.Tip {
+// getLogPositionAfter returns the log position of the log after batches, which start s.
+func (s span) getLogPositionAfter(batches []event.Batch) event.LogPosition {
 	if len(batches) == 0 {
 		return s.previous.End
 	}
-	return feedplan.GetLastTip(batches)
+	return feedplan.GetLastLogPosition(batches)
 }

@@ -28,12 +28,12 @@ func buildRecordedArchive(t *testing.T, objectCount int) (archiver *Archiver, st
 		voter.log = segmenttest.ExtendLog(voter.log, 1, 1+number%3, 0)
 		catalog, err := writer.AddObject(t.Context(), voter.record.Catalog, voter.log[voter.record.GetLast().End.Index:])
 		segmenttest.RequireNoError(t, err)
-		tip := segmenttest.GetTip(voter.log)
-		record := Record{Catalog: catalog, Uploader: "a", version: tip.Index + 1}
+		logPosition := segmenttest.GetLogPosition(voter.log)
+		record := Record{Catalog: catalog, Uploader: "a", version: logPosition.Index + 1}
 		writes = append(writes[max(len(writes)-1, 0):], event.ControlRecord{StateWrite: event.StateWrite{
 			Key: StateKey, Value: record.Encode(), Condition: event.StateCondition{Key: StateKey, Version: voter.record.version},
 		}})
-		voter.log, voter.record = append(voter.log, event.BuildControlBatch(tip, 1, tip.Index, tip.Timestamp, writes)), record
+		voter.log, voter.record = append(voter.log, event.BuildControlBatch(logPosition, 1, logPosition.Index, logPosition.Timestamp, writes)), record
 		objects = append(objects, catalog.GetLast())
 	}
 	return archiver, store, voter, objects

@@ -16,7 +16,7 @@ import (
 type memoryVoter struct {
 	Voter
 	log            []event.Batch
-	base           event.Tip
+	base           event.LogPosition
 	removableIndex event.Index
 	missingIndex   event.Index
 	record         Record
@@ -25,7 +25,7 @@ type memoryVoter struct {
 func (*memoryVoter) GetClusterID() event.ClusterID          { return testClusterID }
 func (*memoryVoter) GetLeadership() service.Leadership      { return service.Leadership{} }
 func (v *memoryVoter) FindMissingPrefix() event.Index       { return v.missingIndex }
-func (v *memoryVoter) GetBase() event.Tip                   { return v.base }
+func (v *memoryVoter) GetBase() event.LogPosition           { return v.base }
 func (v *memoryVoter) SelectPrefix(event.Index) event.Index { return v.removableIndex }
 
 func (v *memoryVoter) ListState(string) []service.StateEntry {
@@ -40,7 +40,7 @@ func (v *memoryVoter) ReadBatches(_ context.Context, from event.Index, _ int) ([
 }
 
 func (v *memoryVoter) RemovePrefix(through event.Index) error {
-	v.base = v.log[through-1].Tip()
+	v.base = v.log[through-1].LogPosition()
 	return nil
 }
 

@@ -131,15 +131,15 @@ func (r *Reader) salvageBlock(ctx context.Context, object Reference, selected bl
 				return err
 			}
 			// A reference from a key has no checksum. Any other exposes the batches of another history.
-			tip := event.Batch(contents).Tip()
-			if tip.Index > selected.end.Index || tip.Index == selected.end.Index && selected.end.Checksum != 0 && tip != selected.end {
+			logPosition := event.Batch(contents).LogPosition()
+			if logPosition.Index > selected.end.Index || logPosition.Index == selected.end.Index && selected.end.Checksum != 0 && logPosition != selected.end {
 				batches = nil
 				return nil
 			}
 			if batch, err := event.ParseBatch(contents); err == nil {
 				batches = append(batches, batch)
 			}
-			if tip.Index == selected.end.Index {
+			if logPosition.Index == selected.end.Index {
 				return nil
 			}
 		}

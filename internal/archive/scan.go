@@ -73,9 +73,9 @@ func (r *Reader) appendIntactBatches(ctx context.Context, found span, batches []
 	}
 	defer body.Close()
 	source := download.wrapReader(body)
-	for tip := found.getTipAfter(batches); tip.Index < found.last.End.Index; tip = found.getTipAfter(batches) {
+	for logPosition := found.getLogPositionAfter(batches); logPosition.Index < found.last.End.Index; logPosition = found.getLogPositionAfter(batches) {
 		batch, err := readBatch(source)
-		if err != nil || !batch.Follows(tip) {
+		if err != nil || !batch.Follows(logPosition) {
 			break
 		}
 		batches = append(batches, batch)

@@ -61,7 +61,7 @@ func TestScrubberReadsOnlyObjectsUpToItsAge(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var log []event.Batch
 			for age := objectCount * day; age > 0; age -= day {
-				log = append(log, event.BuildControlBatch(segmenttest.GetTip(log), 1, 0, event.Timestamp(time.Now().Add(-age).UnixNano()), nil))
+				log = append(log, event.BuildControlBatch(segmenttest.GetLogPosition(log), 1, 0, event.Timestamp(time.Now().Add(-age).UnixNano()), nil))
 			}
 			store, catalog, objects := buildArchive(t, log, 1)
 			isRead := map[string]bool{}

@@ -28,7 +28,7 @@ func (a *Archiver) measureProgress(ctx context.Context, record Record) {
 	a.freeBytes.Store(a.voter.GetFreeBytes())
 	archivedOffset := record.GetLast().End.EndOffset
 	if a.voter.GetLeadership().Commit.EndOffset <= archivedOffset {
-		a.oldestPending.Store(&event.Tip{})
+		a.oldestPending.Store(&event.LogPosition{})
 		return
 	}
 	if a.oldestPending.Load().EndOffset > archivedOffset {
@@ -37,7 +37,7 @@ func (a *Archiver) measureProgress(ctx context.Context, record Record) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if batch, err := a.voter.ReadBatchAt(ctx, archivedOffset); err == nil {
-		a.oldestPending.Store(new(batch.Tip()))
+		a.oldestPending.Store(new(batch.LogPosition()))
 	}
 }
 

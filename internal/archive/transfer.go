@@ -58,7 +58,7 @@ func (t *transfer) Read(buffer []byte) (int, error) {
 	t.stallTimer.Reset(stallTimeout)
 	if scheduler := t.pacing.scheduler; scheduler != nil {
 		// If the wait fails, the context ends a later Read.
-		_ = scheduler.WaitForTurn(t.ctx, background.Step{Class: t.pacing.class, ByteCount: length, RequiredRate: t.requiredRate})
+		_ = scheduler.WaitForBudget(t.ctx, background.Step{Class: t.pacing.class, ByteCount: length, RequiredRate: t.requiredRate})
 	}
 	return length, err
 }

@@ -10,8 +10,8 @@ import (
 
 // Window describes a voter's disk, to decide which segments stay on it.
 type Window struct {
-	// SegmentBases has the tip before each segment, oldest first.
-	SegmentBases                      []event.Tip
+	// SegmentBases has the log position before each segment, oldest first.
+	SegmentBases                      []event.LogPosition
 	Damage                            []segment.Range
 	SegmentBytes, MaxBytes, FreeBytes int64
 }
@@ -55,7 +55,7 @@ func (w Window) FindMissingPrefix() (through event.Index) {
 // the space that would be free without them.
 func (w Window) IsRemovalOverdue(limit event.Index) bool {
 	through := w.SelectPrefix(limit)
-	segmentCount := slices.IndexFunc(w.SegmentBases, func(base event.Tip) bool { return base.Index == through })
+	segmentCount := slices.IndexFunc(w.SegmentBases, func(base event.LogPosition) bool { return base.Index == through })
 	return segmentCount > 0 && int64(segmentCount)*w.SegmentBytes >= w.FreeBytes
 }
 

@@ -49,11 +49,11 @@ func printMembers(output io.Writer, members []service.Member) error {
 		if member.Phi != nil {
 			phi = fmt.Sprintf("%.2f", *member.Phi)
 		}
-		var accusations []string
-		for _, accusation := range member.Accusations {
-			accusations = append(accusations, fmt.Sprintf("%s (%s)", accusation.Accuser, accusation.Reason))
+		var suspicionReports []string
+		for _, suspicionReport := range member.Accusations {
+			suspicionReports = append(suspicionReports, fmt.Sprintf("%s (%s)", suspicionReport.Accuser, suspicionReport.Reason))
 		}
-		rows = append(rows, []string{member.Name, string(member.Role), string(member.State), phi, member.Address, strings.Join(accusations, ", "), formatImpairments(member.Impairments)})
+		rows = append(rows, []string{member.Name, string(member.Role), string(member.State), phi, member.Address, strings.Join(suspicionReports, ", "), formatImpairments(member.Impairments)})
 	}
 	return printTable(output, rows)
 }

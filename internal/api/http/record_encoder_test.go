@@ -27,7 +27,7 @@ func TestEventsOfAnySizeAreEncodedWithoutGrowingTheBuffer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page := service.Page{Batches: []event.Batch{event.BuildBatch(event.Tip{}, 1, 0, 0, []event.Append{request})}, NextOffset: 4}
+	page := service.Page{Batches: []event.Batch{event.BuildBatch(event.LogPosition{}, 1, 0, 0, []event.Append{request})}, NextOffset: 4}
 	for encoding, contentBytes := range map[eventjson.Encoding]int{"": page.CountBytes(), eventjson.EncodingBase64: 0, eventjson.EncodingText: 0, eventjson.EncodingJSON: 0} {
 		response := httptest.NewRecorder()
 		if err := writeChunks(response, nil, contentBytes, func(writer *chunkWriter) error {

@@ -31,7 +31,7 @@ func (v *leaderViews) hasLeader(name string) bool {
 
 func (v *leaderViews) GetStatus() (status service.Status) {
 	if status.HasQuorum = v.hasLeader("gateway-1"); status.HasQuorum {
-		status.Origin = &service.Origin{}
+		status.Origin = &service.LeaderIdentity{}
 	}
 	return status
 }

@@ -23,8 +23,8 @@ func (leaderlessUplink) CallState(context.Context, []byte) ([]byte, error) {
 	return nil, problem.NoQuorum
 }
 
-func (leaderlessUplink) ConfirmCommit(context.Context) (event.Tip, error) {
-	return event.Tip{}, problem.NoQuorum
+func (leaderlessUplink) ConfirmCommit(context.Context) (event.LogPosition, error) {
+	return event.LogPosition{}, problem.NoQuorum
 }
 
 func (leaderlessUplink) GetEndOffset() event.Offset { return 0 }

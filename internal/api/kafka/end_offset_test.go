@@ -20,14 +20,14 @@ import (
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
-// staleTipReader serves follower reads from stale until a leader read succeeds, as a gateway does.
-type staleTipReader struct {
+// staleLogPositionReader serves follower reads from stale until a leader read succeeds, as a gateway does.
+type staleLogPositionReader struct {
 	service.Reader
 	stale                    service.Reader
 	isPartitioned, isCurrent atomic.Bool
 }
 
-func (r *staleTipReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+func (r *staleLogPositionReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
 	if request.Consistency == service.ConsistencyLeader {
 		if r.isPartitioned.Load() {
 			return service.Page{}, problem.NoQuorum
@@ -43,7 +43,7 @@ func (r *staleTipReader) Read(ctx context.Context, request service.ReadRequest) 
 func TestHighWatermarkMarksOnlyAConfirmedEnd(t *testing.T) {
 	for _, isPartitioned := range []bool{false, true} {
 		log, stale := servicetest.NewLog(), servicetest.NewLog()
-		config, reader := newConfig(log), &staleTipReader{Reader: log, stale: stale}
+		config, reader := newConfig(log), &staleLogPositionReader{Reader: log, stale: stale}
 		commitEvents(t, stale, "scans", 0, 5, 1)
 		commitEvents(t, log, "scans", 0, 5, 1)
 		commitEvents(t, log, "scans", 1, 5, 1)

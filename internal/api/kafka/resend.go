@@ -67,7 +67,7 @@ func (s *server) compareGroup(ctx context.Context, group []*resend) error {
 	})
 	for _, current := range group {
 		var digest kafkarecord.Digest
-		batch := event.BuildBatch(event.Tip{}, 1, 0, 0, []event.Append{current.request})
+		batch := event.BuildBatch(event.LogPosition{}, 1, 0, 0, []event.Append{current.request})
 		for record, err := range (service.Page{Batches: []event.Batch{batch}, NextOffset: batch.EndOffset()}).IterateViews() {
 			if err != nil {
 				return err

@@ -23,8 +23,8 @@ type CommitTimer struct {
 }
 
 type proposal struct {
-	tip        event.Tip
-	proposedAt clock.Instant
+	logPosition event.LogPosition
+	proposedAt  clock.Instant
 }
 
 type commitSample struct {
@@ -37,23 +37,23 @@ func (r Registry) NewCommitTimer() *CommitTimer {
 	return &CommitTimer{histogram: r.NewDurationHistogram("quorlog_commit_duration_seconds", "Time from this leader's proposal of a batch until a majority has synced it.")}
 }
 
-// RecordProposal starts timing the batch that tip describes.
-func (t *CommitTimer) RecordProposal(now clock.Instant, tip event.Tip) {
-	t.proposals = append(t.proposals, proposal{tip: tip, proposedAt: now})
+// RecordProposal starts timing the batch that log position describes.
+func (t *CommitTimer) RecordProposal(now clock.Instant, logPosition event.LogPosition) {
+	t.proposals = append(t.proposals, proposal{logPosition: logPosition, proposedAt: now})
 }
 
 // RecordCommit ends the timing of the batches through commit. It discards those of earlier terms,
 // which may have been truncated. It returns the longest duration, or 0 if it ends none.
-func (t *CommitTimer) RecordCommit(now clock.Instant, commit event.Tip) (longest time.Duration) {
+func (t *CommitTimer) RecordCommit(now clock.Instant, commit event.LogPosition) (longest time.Duration) {
 	t.proposals = slices.DeleteFunc(t.proposals, func(pending proposal) bool {
-		if pending.tip.Term == commit.Term && pending.tip.Index <= commit.Index {
+		if pending.logPosition.Term == commit.Term && pending.logPosition.Index <= commit.Index {
 			duration := now.Sub(pending.proposedAt)
 			t.histogram.Observe(duration.Seconds())
 			t.samples[t.sampleCount%maxSampleCount] = commitSample{committedAt: now, duration: duration}
 			t.sampleCount++
 			longest = max(longest, duration)
 		}
-		return !commit.IsBehind(pending.tip)
+		return !commit.IsBehind(pending.logPosition)
 	})
 	return longest
 }

@@ -12,10 +12,10 @@ import (
 func TestCommitTimerMeasuresOnlyCommitsOfTheProposingTerm(t *testing.T) {
 	timer, start := NewRegistry().NewCommitTimer(), clock.Now()
 	for index := range event.Index(3) {
-		timer.RecordProposal(start.Add(time.Duration(index)*time.Millisecond), event.Tip{Term: 1, Index: index + 1})
+		timer.RecordProposal(start.Add(time.Duration(index)*time.Millisecond), event.LogPosition{Term: 1, Index: index + 1})
 	}
-	timer.RecordCommit(start.Add(5*time.Millisecond), event.Tip{Term: 1, Index: 2})
-	timer.RecordCommit(start.Add(time.Second), event.Tip{Term: 2, Index: 3})
+	timer.RecordCommit(start.Add(5*time.Millisecond), event.LogPosition{Term: 1, Index: 2})
+	timer.RecordCommit(start.Add(time.Second), event.LogPosition{Term: 2, Index: 3})
 
 	durations := timer.ListRecentDurations(start.Add(time.Second))
 	if expected := []time.Duration{5 * time.Millisecond, 4 * time.Millisecond}; !slices.Equal(durations, expected) || len(timer.proposals) > 0 {

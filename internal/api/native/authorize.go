@@ -57,10 +57,10 @@ func (r *queryRunner) readPermittedPage(ctx context.Context, request service.Rea
 	return r.pages.Read(ctx, request)
 }
 
-// removeForbiddenTipAppend hides a request ID that may belong to a topic which grant may not read. selection may be nil.
-func removeForbiddenTipAppend(selection *event.Selection, grant *auth.Grant) {
-	if selection != nil && grant.HasTopicLimit() && !selection.TipAppend.IsSelected {
-		selection.TipAppend = event.TipAppend{}
+// removeForbiddenLogPositionAppend hides a request ID that may belong to a topic which grant may not read. selection may be nil.
+func removeForbiddenLogPositionAppend(selection *event.Selection, grant *auth.Grant) {
+	if selection != nil && grant.HasTopicLimit() && !selection.LogPositionAppend.IsSelected {
+		selection.LogPositionAppend = event.LogPositionAppend{}
 	}
 }
 

@@ -142,7 +142,7 @@ func (r *queryRunner) sendPage(id clientproto.CorrelationID, page service.Page) 
 	if page.Selection != nil && !transport.IsCopied(page.Selection.Encoded) {
 		remainingBytes = 0 // A tail reuses the memory of its selection.
 	}
-	removeForbiddenTipAppend(page.Selection, r.conn.Grant())
+	removeForbiddenLogPositionAppend(page.Selection, r.conn.Grant())
 	r.sendReply(&clientproto.Reply{Kind: clientproto.KindPage, ID: id, Page: page})
 	for unsentBytes := page.CountBytes(); ; {
 		stepBytes := min(unsentBytes, progressBytes)

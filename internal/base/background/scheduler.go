@@ -87,11 +87,11 @@ func (s *Scheduler) GetRelativeSpeed() float64 {
 	return s.controller.getSpeed(clock.Now()) / normalSpeed
 }
 
-// WaitForTurn returns when step may start. If it fails, with ErrPastDeadline or the error of ctx,
+// WaitForBudget returns when step may start. If it fails, with ErrPastDeadline or the error of ctx,
 // step is not charged.
-func (s *Scheduler) WaitForTurn(ctx context.Context, step Step) (err error) {
+func (s *Scheduler) WaitForBudget(ctx context.Context, step Step) (err error) {
 	deadline, hasDeadline := ctx.Deadline()
-	turn := s.ReserveTurn(step)
+	turn := s.ReserveStep(step)
 	for delay := turn.GetDelay(); delay > 0 && err == nil; delay = turn.GetDelay() {
 		if hasDeadline && time.Until(deadline) < delay {
 			err = ErrPastDeadline
@@ -112,25 +112,25 @@ func (s *Scheduler) CorrectCharge(step Step, actualBytes int) {
 	s.accounts[step.Class].paidBytes += float64(step.ByteCount - actualBytes)
 }
 
-// Turn is a step's position in the queue of its class.
-type Turn struct {
+// Reservation is a step's position in the queue of its class.
+type Reservation struct {
 	scheduler      *Scheduler
 	step           Step
 	precedingBytes float64
 }
 
-// ReserveTurn charges step, for a caller that has other duties while it waits.
-func (s *Scheduler) ReserveTurn(step Step) Turn {
+// ReserveStep charges step, for a caller that has other duties while it waits.
+func (s *Scheduler) ReserveStep(step Step) Reservation {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current, _ := s.updateAccountLocked(clock.Now(), step)
-	turn := Turn{scheduler: s, step: step, precedingBytes: current.chargedBytes}
+	turn := Reservation{scheduler: s, step: step, precedingBytes: current.chargedBytes}
 	current.chargedBytes += float64(step.ByteCount)
 	return turn
 }
 
 // GetDelay returns the time until the step may start at the present rate, or 0 if it may start now.
-func (t Turn) GetDelay() time.Duration {
+func (t Reservation) GetDelay() time.Duration {
 	s := t.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

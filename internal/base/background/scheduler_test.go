@@ -26,7 +26,7 @@ func startFixture(t *testing.T, step Step) *fixture {
 	f.measureRate(2*time.Second, normalLatency)
 	step.ByteCount = int(step.Class.computeRate(minSpeed) / 100)
 	go func() {
-		for t.Context().Err() == nil && f.WaitForTurn(t.Context(), step) == nil {
+		for t.Context().Err() == nil && f.WaitForBudget(t.Context(), step) == nil {
 			f.byteCount.Add(int64(step.ByteCount))
 		}
 	}()
@@ -96,7 +96,7 @@ func TestResendsAreLimitedOnlyWhileEventsCommit(t *testing.T) {
 		for _, hasEvents := range []bool{false, true, false} {
 			scheduler.ObserveCommit(clock.Now(), Commit{HasEvents: hasEvents})
 			startTime := time.Now()
-			err := errors.Join(scheduler.WaitForTurn(ctx, step), scheduler.WaitForTurn(ctx, step))
+			err := errors.Join(scheduler.WaitForBudget(ctx, step), scheduler.WaitForBudget(ctx, step))
 			if errors.Is(err, ErrPastDeadline) != hasEvents || time.Since(startTime) > 0 {
 				t.Errorf("with HasEvents %t, two large steps returned %v after %s", hasEvents, err, time.Since(startTime))
 			}
@@ -109,8 +109,8 @@ func TestScansOfAnIdleLogHaveTheirHighestRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var scheduler Scheduler
 		step := Step{Class: ClassScan, ByteCount: int(ClassScan.computeRate(maxSpeed))}
-		scheduler.ReserveTurn(step)
-		if delay := scheduler.ReserveTurn(step).GetDelay(); (delay - time.Second).Abs() > 2*burstDuration {
+		scheduler.ReserveStep(step)
+		if delay := scheduler.ReserveStep(step).GetDelay(); (delay - time.Second).Abs() > 2*burstDuration {
 			t.Errorf("the second step waits for %s, expected 1s", delay)
 		}
 	})

@@ -57,7 +57,7 @@ func TestAppendLimits(t *testing.T) {
 		if err != nil {
 			continue
 		}
-		encoded, batch := encodeAppend(request), BuildBatch(Tip{}, 1, 0, 0, []Append{request})
+		encoded, batch := encodeAppend(request), BuildBatch(LogPosition{}, 1, 0, 0, []Append{request})
 		if _, err := DecodeAppend(wire.NewDecoder(encoded)); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -98,7 +98,7 @@ func FuzzDecodeAppend(f *testing.F) {
 			return
 		}
 		var events []Event
-		for record, err := range BuildBatch(Tip{}, 1, 0, 0, []Append{request}).Records(0, MaxAppendEvents) {
+		for record, err := range BuildBatch(LogPosition{}, 1, 0, 0, []Append{request}).Records(0, MaxAppendEvents) {
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -117,7 +117,7 @@ func FuzzDecodePositions(f *testing.F) {
 		decoder := wire.NewDecoder(input)
 		var encoder wire.Encoder
 		DecodeClusterID(decoder).Encode(&encoder)
-		DecodeTip(decoder).Encode(&encoder)
+		DecodeLogPosition(decoder).Encode(&encoder)
 		DecodeReceipt(decoder).Encode(&encoder)
 		if decoder.Finish() == nil && !bytes.Equal(encoder.Buffer, input) {
 			t.Fatalf("%q encodes back to %q", input, encoder.Buffer)

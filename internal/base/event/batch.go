@@ -111,7 +111,7 @@ func ParseBatches(buffer []byte) ([]Batch, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(batches) > 0 && !batch.Follows(batches[len(batches)-1].Tip()) {
+		if len(batches) > 0 && !batch.Follows(batches[len(batches)-1].LogPosition()) {
 			return nil, fmt.Errorf("%w: batch %d does not follow its predecessor", ErrCorruptBatch, batch.Index())
 		}
 		batches, buffer = append(batches, batch), buffer[len(batch):]
@@ -170,12 +170,12 @@ func (b Batch) PreviousChecksum() Checksum { return Checksum(b.readUint64(previo
 // Checksum returns the chained checksum.
 func (b Batch) Checksum() Checksum { return Checksum(b.readUint64(checksumField)) }
 
-// Tip describes the log that ends with this batch.
-func (b Batch) Tip() Tip {
-	return Tip{Index: b.Index(), Term: b.Term(), Checksum: b.Checksum(), EndOffset: b.EndOffset(), Timestamp: b.Timestamp()}
+// LogPosition describes the log that ends with this batch.
+func (b Batch) LogPosition() LogPosition {
+	return LogPosition{Index: b.Index(), Term: b.Term(), Checksum: b.Checksum(), EndOffset: b.EndOffset(), Timestamp: b.Timestamp()}
 }
 
 // Follows reports whether the batch directly extends the log that ends at previous.
-func (b Batch) Follows(previous Tip) bool {
+func (b Batch) Follows(previous LogPosition) bool {
 	return b.Index() == previous.Index+1 && b.PreviousChecksum() == previous.Checksum && b.FirstOffset() == previous.EndOffset
 }

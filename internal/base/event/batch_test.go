@@ -30,7 +30,7 @@ func drawEvent(t *rapid.T) Event {
 
 func TestBatchReturnsAnyRangeOfItsEvents(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		previous := Tip{Index: 4, Term: 1, Checksum: 99, EndOffset: 5, Timestamp: 1000}
+		previous := LogPosition{Index: 4, Term: 1, Checksum: 99, EndOffset: 5, Timestamp: 1000}
 		from, end := Offset(rapid.IntRange(0, 20).Draw(t, "from")), Offset(rapid.IntRange(0, 30).Draw(t, "end"))
 		var appends []Append
 		var expected []Record
@@ -53,9 +53,9 @@ func TestBatchReturnsAnyRangeOfItsEvents(t *testing.T) {
 				offset++
 			}
 		}
-		draft := Draft{Term: 2, CommitIndex: 3, Timestamp: previous.Timestamp - 1, Appends: appends}
+		draft := UnencodedBatch{Term: 2, CommitIndex: 3, Timestamp: previous.Timestamp - 1, Appends: appends}
 		batch, err := ParseBatch(draft.Encode(Codec(rapid.IntRange(0, 2).Draw(t, "codec"))).AttachTo(previous))
-		if err != nil || !batch.Follows(previous) || batch.EndOffset() != offset || batch.CommitIndex() != 3 || !previous.IsBehind(batch.Tip()) {
+		if err != nil || !batch.Follows(previous) || batch.EndOffset() != offset || batch.CommitIndex() != 3 || !previous.IsBehind(batch.LogPosition()) {
 			t.Fatalf("batch %x has an unexpected header, error %v", batch, err)
 		}
 		if records, err := batch.AppendRecords(nil, from, end); err != nil || !reflect.DeepEqual(records, expected) {
@@ -65,7 +65,7 @@ func TestBatchReturnsAnyRangeOfItsEvents(t *testing.T) {
 }
 
 func TestParseBatchDetectsEveryBitFlipAndTruncation(t *testing.T) {
-	batch := BuildBatch(Tip{}, 1, 0, 1, []Append{newSampleAppend(t)})
+	batch := BuildBatch(LogPosition{}, 1, 0, 1, []Append{newSampleAppend(t)})
 	for bit := range 8 * len(batch) {
 		damaged := slices.Clone(batch)
 		damaged[bit/8] ^= 1 << (bit % 8)
@@ -78,12 +78,12 @@ func TestParseBatchDetectsEveryBitFlipAndTruncation(t *testing.T) {
 }
 
 func TestParseBatchesVerifiesTheChecksumChain(t *testing.T) {
-	first := BuildBatch(Tip{}, 1, 0, 1, nil)
-	second := BuildBatch(first.Tip(), 1, 0, 1, nil)
+	first := BuildBatch(LogPosition{}, 1, 0, 1, nil)
+	second := BuildBatch(first.LogPosition(), 1, 0, 1, nil)
 	if batches, err := ParseBatches(slices.Concat(first, second)); err != nil || len(batches) != 2 {
 		t.Fatalf("parsed %d batches, error %v", len(batches), err)
 	}
-	if _, err := ParseBatches(slices.Concat(BuildBatch(Tip{}, 2, 0, 1, nil), second)); !errors.Is(err, ErrCorruptBatch) {
+	if _, err := ParseBatches(slices.Concat(BuildBatch(LogPosition{}, 2, 0, 1, nil), second)); !errors.Is(err, ErrCorruptBatch) {
 		t.Fatalf("error is %v, expected ErrCorruptBatch", err)
 	}
 }
@@ -99,10 +99,10 @@ func recomputeChecksums(input []byte) []byte {
 
 // The checksums are recomputed, so that mutations reach the directory and the events.
 func FuzzParseBatch(f *testing.F) {
-	f.Add([]byte(BuildBatch(Tip{}, 1, 0, 1, []Append{newSampleAppend(f), newSampleAppend(f)})), uint64(1))
-	f.Add([]byte(BuildBatch(Tip{}, 1, 0, 1, []Append{newTopicAppend(f, "depot", "a", "a", ""), newSampleAppend(f)})), uint64(1))
+	f.Add([]byte(BuildBatch(LogPosition{}, 1, 0, 1, []Append{newSampleAppend(f), newSampleAppend(f)})), uint64(1))
+	f.Add([]byte(BuildBatch(LogPosition{}, 1, 0, 1, []Append{newTopicAppend(f, "depot", "a", "a", ""), newSampleAppend(f)})), uint64(1))
 	for _, codec := range []Codec{CodecS2, CodecZstd} {
-		f.Add([]byte(encodeData(f, Tip{}, codec, slices.Repeat([]byte("repeated text"), 100))), uint64(0))
+		f.Add([]byte(encodeData(f, LogPosition{}, codec, slices.Repeat([]byte("repeated text"), 100))), uint64(0))
 	}
 	f.Fuzz(func(t *testing.T, input []byte, from uint64) {
 		batches, _ := ParseBatches(recomputeChecksums(input))

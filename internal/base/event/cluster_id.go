@@ -31,9 +31,9 @@ func DecodeClusterID(decoder *wire.Decoder) (id ClusterID) {
 //	hash 10 bytes | 0, or the restore offset plus 1, big-endian in 6 bytes
 const restoreOffsetMask = 1<<48 - 1
 
-// NewClusterID returns the ID of a cluster whose founders' logs end at start, which is zero
+// NewClusterID returns the ID of a cluster whose initial voters' logs end at start, which is zero
 // unless they were restored.
-func NewClusterID(hash [16]byte, start Tip) ClusterID {
+func NewClusterID(hash [16]byte, start LogPosition) ClusterID {
 	low := binary.BigEndian.Uint64(hash[8:]) &^ restoreOffsetMask
 	if start.Index > 0 {
 		low |= uint64(start.EndOffset+1) & restoreOffsetMask
@@ -42,13 +42,13 @@ func NewClusterID(hash [16]byte, start Tip) ClusterID {
 	return hash
 }
 
-// DeriveSuccessor is NewClusterID for founders that were restored from the archive of cluster id,
+// DeriveSuccessor is NewClusterID for initial voters that were restored from the archive of cluster id,
 // which is zero if they were not. The successor keeps the offset of an earlier restore:
 //
 //  1. A reader stops at offset 6 of cluster A.
 //  2. B is restored from A at offset 4, and C from B at offset 8.
 //  3. If C admitted every offset up to 8, the reader would skip B's events 4 and 5.
-func (id ClusterID) DeriveSuccessor(hash [16]byte, start Tip) ClusterID {
+func (id ClusterID) DeriveSuccessor(hash [16]byte, start LogPosition) ClusterID {
 	if offset, isRestored := id.GetRestoreOffset(); isRestored {
 		start.EndOffset = min(start.EndOffset, offset)
 	}

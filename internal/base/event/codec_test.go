@@ -10,12 +10,12 @@ import (
 	"testing"
 )
 
-func encodeData(t testing.TB, previous Tip, codec Codec, data []byte) Batch {
+func encodeData(t testing.TB, previous LogPosition, codec Codec, data []byte) Batch {
 	request, err := NewAppend(fmt.Sprint("id-", previous.EndOffset), "", Event{Data: data})
 	if err != nil {
 		t.Fatal(err)
 	}
-	draft := Draft{Term: 1, Appends: []Append{request}}
+	draft := UnencodedBatch{Term: 1, Appends: []Append{request}}
 	return draft.Encode(codec).AttachTo(previous)
 }
 
@@ -27,7 +27,7 @@ func TestOnlyCompressiblePayloadsAreCompressed(t *testing.T) {
 			data     []byte
 			expected Codec
 		}{{make([]byte, MaxEventBytes), codec}, {make([]byte, 100), CodecNone}, {random, CodecNone}} {
-			batch, plain := encodeData(t, Tip{}, codec, test.data), encodeData(t, Tip{}, CodecNone, test.data)
+			batch, plain := encodeData(t, LogPosition{}, codec, test.data), encodeData(t, LogPosition{}, CodecNone, test.data)
 			if batch.Codec() != test.expected || len(batch) > len(plain) || batch.UncompressedLength() != len(plain) {
 				t.Errorf("%s encoded %d bytes as %d of %s, expected %s", codec, len(plain), len(batch), batch.Codec(), test.expected)
 			}
@@ -37,7 +37,7 @@ func TestOnlyCompressiblePayloadsAreCompressed(t *testing.T) {
 
 func TestWrongUncompressedLengthIsCorruption(t *testing.T) {
 	for _, codec := range []Codec{CodecS2, CodecZstd} {
-		batch := encodeData(t, Tip{}, codec, make([]byte, MaxEventBytes))
+		batch := encodeData(t, LogPosition{}, codec, make([]byte, MaxEventBytes))
 		actual := uint32(batch.getPayloadBytes())
 		for _, stated := range []uint32{0, 100, actual - 1, actual + 1, MaxBatchBytes, math.MaxUint32} {
 			binary.LittleEndian.PutUint32(batch.getPayloadBlock(), stated)
@@ -54,11 +54,11 @@ func TestWrongUncompressedLengthIsCorruption(t *testing.T) {
 
 func TestIterateRecordsKeepsTheOrderOfBatchesDecodedInParallel(t *testing.T) {
 	var batches []Batch
-	var tip Tip
+	var logPosition LogPosition
 	getData := func(offset Offset) []byte { return bytes.Repeat([]byte{byte(offset)}, bytesPerDecoder/2) }
 	for offset := range Offset(30) {
-		batches = append(batches, encodeData(t, tip, Codec(offset%3), getData(offset)))
-		tip = batches[offset].Tip()
+		batches = append(batches, encodeData(t, logPosition, Codec(offset%3), getData(offset)))
+		logPosition = batches[offset].LogPosition()
 	}
 	next := Offset(2)
 	for record, err := range IterateRecords(batches, next, 28) {

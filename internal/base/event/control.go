@@ -11,9 +11,9 @@ const (
 	flagControlBatch = 1
 )
 
-// WriteTicket identifies one attempt to change the replicated state. All copies of the attempt
+// IdempotencyToken identifies one attempt to change the replicated state. All copies of the attempt
 // carry the same ticket, and at most one of them takes effect.
-type WriteTicket struct {
+type IdempotencyToken struct {
 	// Nonce is random.
 	Nonce uint64 `json:"nonce"`
 	// BaseIndex was committed before the first copy was sent.
@@ -23,14 +23,14 @@ type WriteTicket struct {
 // Encode writes:
 //
 //	nonce u64 | base index uvarint
-func (t WriteTicket) Encode(encoder *wire.Encoder) {
+func (t IdempotencyToken) Encode(encoder *wire.Encoder) {
 	encoder.PutUint64(t.Nonce)
 	encoder.PutUvarint(uint64(t.BaseIndex))
 }
 
-// DecodeWriteTicket reads what WriteTicket.Encode wrote.
-func DecodeWriteTicket(decoder *wire.Decoder) WriteTicket {
-	return WriteTicket{Nonce: decoder.ReadUint64(), BaseIndex: Index(decoder.ReadUvarint())}
+// DecodeIdempotencyToken reads what IdempotencyToken.Encode wrote.
+func DecodeIdempotencyToken(decoder *wire.Decoder) IdempotencyToken {
+	return IdempotencyToken{Nonce: decoder.ReadUint64(), BaseIndex: Index(decoder.ReadUvarint())}
 }
 
 // StateCondition holds while Key has Version, which is 0 for an absent key. The zero value always holds.
@@ -50,7 +50,7 @@ type StateWrite struct {
 
 // ControlRecord is a StateWrite in the log. It takes no offset.
 type ControlRecord struct {
-	Ticket WriteTicket
+	Ticket IdempotencyToken
 	StateWrite
 }
 
@@ -72,7 +72,7 @@ func (r ControlRecord) Encode(encoder *wire.Encoder) {
 
 // DecodeControlRecord reads what ControlRecord.Encode wrote. Value aliases the decoder's buffer.
 func DecodeControlRecord(decoder *wire.Decoder) ControlRecord {
-	record := ControlRecord{Ticket: DecodeWriteTicket(decoder)}
+	record := ControlRecord{Ticket: DecodeIdempotencyToken(decoder)}
 	record.Key = decoder.ReadString()
 	record.Condition = StateCondition{Key: decoder.ReadString(), Version: Index(decoder.ReadUvarint())}
 	if decoder.ReadBool() {
@@ -82,8 +82,8 @@ func DecodeControlRecord(decoder *wire.Decoder) ControlRecord {
 }
 
 // BuildControlBatch is BuildBatch for control records.
-func BuildControlBatch(previous Tip, term Term, commitIndex Index, timestamp Timestamp, records []ControlRecord) Batch {
-	draft := Draft{Term: term, CommitIndex: commitIndex, Timestamp: timestamp, ControlRecords: records}
+func BuildControlBatch(previous LogPosition, term Term, commitIndex Index, timestamp Timestamp, records []ControlRecord) Batch {
+	draft := UnencodedBatch{Term: term, CommitIndex: commitIndex, Timestamp: timestamp, ControlRecords: records}
 	return draft.Encode(CodecNone).AttachTo(previous)
 }
 

@@ -71,7 +71,7 @@ func TestScansOfASharedDecodingEqualPrivateOnes(t *testing.T) {
 		}
 	}), 1, 20)
 	rapid.Check(t, func(t *rapid.T) {
-		draft := Draft{Timestamp: 7}
+		draft := UnencodedBatch{Timestamp: 7}
 		for number := range rapid.IntRange(1, 5).Draw(t, "append count") {
 			request, err := NewAppend(fmt.Sprint(number), "", events.Draw(t, "events")...)
 			if err != nil {
@@ -80,7 +80,7 @@ func TestScansOfASharedDecodingEqualPrivateOnes(t *testing.T) {
 			request.Writer = topics.Draw(t, "writer")
 			draft.Appends = append(draft.Appends, request)
 		}
-		batch := draft.Encode(rapid.SampledFrom([]Codec{CodecNone, CodecZstd}).Draw(t, "codec")).AttachTo(Tip{EndOffset: 3})
+		batch := draft.Encode(rapid.SampledFrom([]Codec{CodecNone, CodecZstd}).Draw(t, "codec")).AttachTo(LogPosition{EndOffset: 3})
 		decodings := map[Index]*SharedDecoding{batch.Index(): {}}
 		for _, filter := range []Filter{
 			{},

@@ -26,8 +26,8 @@ type Timestamp int64
 // Time converts the timestamp to UTC.
 func (t Timestamp) Time() time.Time { return time.Unix(0, int64(t)).UTC() }
 
-// Tip describes the last batch of a log prefix. The zero value describes the empty log.
-type Tip struct {
+// LogPosition describes the last batch of a log prefix. The zero value describes the empty log.
+type LogPosition struct {
 	Index    Index
 	Term     Term
 	Checksum Checksum
@@ -37,14 +37,14 @@ type Tip struct {
 }
 
 // IsBehind reports whether t is less up to date than other, comparing terms first.
-func (t Tip) IsBehind(other Tip) bool {
+func (t LogPosition) IsBehind(other LogPosition) bool {
 	return t.Term < other.Term || t.Term == other.Term && t.Index < other.Index
 }
 
 // Encode writes:
 //
 //	index uvarint | term uvarint | checksum u64 | end offset uvarint | timestamp uvarint
-func (t Tip) Encode(encoder *wire.Encoder) {
+func (t LogPosition) Encode(encoder *wire.Encoder) {
 	encoder.PutUvarint(uint64(t.Index))
 	encoder.PutUvarint(uint64(t.Term))
 	encoder.PutUint64(uint64(t.Checksum))
@@ -52,9 +52,9 @@ func (t Tip) Encode(encoder *wire.Encoder) {
 	encoder.PutUvarint(uint64(t.Timestamp))
 }
 
-// DecodeTip reads what Tip.Encode wrote.
-func DecodeTip(decoder *wire.Decoder) Tip {
-	return Tip{
+// DecodeLogPosition reads what LogPosition.Encode wrote.
+func DecodeLogPosition(decoder *wire.Decoder) LogPosition {
+	return LogPosition{
 		Index:     Index(decoder.ReadUvarint()),
 		Term:      Term(decoder.ReadUvarint()),
 		Checksum:  Checksum(decoder.ReadUint64()),

@@ -8,7 +8,7 @@ import (
 )
 
 func decodeBatchRecords(decoder *RecordDecoder, batch Batch) (records []Record, err error) {
-	for record, err := range decoder.IterateRecords(batch, 0, batch.Tip().EndOffset) {
+	for record, err := range decoder.IterateRecords(batch, 0, batch.LogPosition().EndOffset) {
 		if err != nil {
 			return records, err
 		}
@@ -19,16 +19,16 @@ func decodeBatchRecords(decoder *RecordDecoder, batch Batch) (records []Record, 
 
 func TestRecordDecoderDecodesBatchesOfChangingSizeAndCodec(t *testing.T) {
 	var decoder RecordDecoder
-	var tip Tip
+	var logPosition LogPosition
 	for _, dataBytes := range []int{4096, MaxEventBytes, 1024, 100, 65536} {
 		for _, codec := range []Codec{CodecZstd, CodecNone, CodecS2} {
-			data := bytes.Repeat([]byte{byte(tip.EndOffset)}, dataBytes)
-			batch := encodeData(t, tip, codec, data)
+			data := bytes.Repeat([]byte{byte(logPosition.EndOffset)}, dataBytes)
+			batch := encodeData(t, logPosition, codec, data)
 			records, err := decodeBatchRecords(&decoder, batch)
-			if err != nil || len(records) != 1 || records[0].Offset != tip.EndOffset || !bytes.Equal(records[0].Data, data) {
-				t.Fatalf("%s with %d bytes: got %d records and error %v, expected the event at offset %d", codec, dataBytes, len(records), err, tip.EndOffset)
+			if err != nil || len(records) != 1 || records[0].Offset != logPosition.EndOffset || !bytes.Equal(records[0].Data, data) {
+				t.Fatalf("%s with %d bytes: got %d records and error %v, expected the event at offset %d", codec, dataBytes, len(records), err, logPosition.EndOffset)
 			}
-			tip = batch.Tip()
+			logPosition = batch.LogPosition()
 		}
 	}
 }
@@ -36,7 +36,7 @@ func TestRecordDecoderDecodesBatchesOfChangingSizeAndCodec(t *testing.T) {
 func TestRecordDecoderReturnsNoStaleRecordForACorruptBatch(t *testing.T) {
 	for _, codec := range []Codec{CodecS2, CodecZstd} {
 		var decoder RecordDecoder
-		batch := encodeData(t, Tip{}, codec, make([]byte, 4096))
+		batch := encodeData(t, LogPosition{}, codec, make([]byte, 4096))
 		if _, err := decodeBatchRecords(&decoder, batch); err != nil {
 			t.Fatal(err)
 		}

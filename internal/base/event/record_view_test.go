@@ -15,7 +15,7 @@ func TestHeaderCountDoesNotAffectAllocations(t *testing.T) {
 		}
 		var encoder wire.Encoder
 		request.Encode(&encoder)
-		batches := []Batch{BuildBatch(Tip{}, 1, 0, 0, []Append{request})}
+		batches := []Batch{BuildBatch(LogPosition{}, 1, 0, 0, []Append{request})}
 		filter := Filter{Headers: []Header{{Name: "absent"}}}
 		return testing.AllocsPerRun(5, func() {
 			if _, err := DecodeAppend(wire.NewDecoder(encoder.Buffer)); err != nil {

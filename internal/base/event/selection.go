@@ -8,10 +8,10 @@ import (
 
 // Selection holds copies of the events that a Filter selected from consecutive batches.
 type Selection struct {
-	// Tip describes the last scanned batch that has events, so that a reader can pin the history.
-	Tip Tip
-	// TipAppend is the last append of that batch, which the leader confirms without the archive. It may be zero, and needs wire version 3.
-	TipAppend TipAppend
+	// LogPosition describes the last scanned batch that has events, so that a reader can pin the history.
+	LogPosition LogPosition
+	// LogPositionAppend is the last append of that batch, which the leader confirms without the archive. It may be zero, and needs wire version 3.
+	LogPositionAppend LogPositionAppend
 	// Encoded is a concatenation of:
 	//
 	//	offset uvarint | timestamp i64 | request ID bytes | [positionMarker u8 | index uvarint | count uvarint] |
@@ -24,23 +24,23 @@ type Selection struct {
 	LacksPositions bool
 }
 
-// TipAppend identifies the last append of a batch.
-type TipAppend struct {
+// LogPositionAppend identifies the last append of a batch.
+type LogPositionAppend struct {
 	RequestID string
 	Offset    Offset
 	// IsSelected is true if the Selection has one of its events. It is not encoded.
 	IsSelected bool
 }
 
-// NewTipAppend returns zero for a nil batch, and for one without events.
-func NewTipAppend(batch Batch) TipAppend {
+// NewLogPositionAppend returns zero for a nil batch, and for one without events.
+func NewLogPositionAppend(batch Batch) LogPositionAppend {
 	var last DirectoryEntry
 	if batch != nil {
 		for stored := range batch.Directory() {
 			last = stored
 		}
 	}
-	return TipAppend{RequestID: string(last.RequestID), Offset: last.Offset}
+	return LogPositionAppend{RequestID: string(last.RequestID), Offset: last.Offset}
 }
 
 // The markers are invalid as the flags that start an event.

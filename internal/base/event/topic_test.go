@@ -88,7 +88,7 @@ func TestPayloadBuilderEqualsAppendPayload(t *testing.T) {
 }
 
 func TestBatchListsEachTopicOnce(t *testing.T) {
-	batch := BuildBatch(Tip{}, 1, 0, 1, []Append{newTopicAppend(t, "", "a", "", "b", "a"), newTopicAppend(t, "depot", "c", "b")})
+	batch := BuildBatch(LogPosition{}, 1, 0, 1, []Append{newTopicAppend(t, "", "a", "", "b", "a"), newTopicAppend(t, "depot", "c", "b")})
 	if topics := slices.Collect(batch.IterateTopics); !slices.Equal(topics, []string{"a", "b", "c"}) || batch.MayHaveTopic("d") || !batch.MayHaveTopic("c") {
 		t.Errorf("the batch lists %q, expected a, b and c", topics)
 	}
@@ -103,7 +103,7 @@ func TestLargestAppendWithDistinctTopicsFitsABatch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	batch, err := ParseBatch(BuildBatch(Tip{}, 1, 0, 1, []Append{request}))
+	batch, err := ParseBatch(BuildBatch(LogPosition{}, 1, 0, 1, []Append{request}))
 	if err != nil || !batch.MayHaveTopic(events[len(events)-1].Topic) {
 		t.Errorf("the batch is invalid or excludes a topic that it does not list, error %v", err)
 	}

@@ -28,7 +28,7 @@ const (
 	Lagging            Code = "lagging"
 	StorageFull        Code = "storage_full"
 	VersionConflict    Code = "version_conflict"
-	// StaleTicket never reaches a user: the holder of an event.WriteTicket retries with a new one.
+	// StaleTicket never reaches a user: the holder of an event.IdempotencyToken retries with a new one.
 	StaleTicket Code = "stale_ticket"
 	// OutcomeUnknown is the only code after which the append attempt may still be stored.
 	OutcomeUnknown Code = "outcome_unknown"

@@ -45,7 +45,7 @@ type CursorWrite struct {
 	RemovesKafkaOffset bool
 	// Ticket, unless zero, is from IssueTicket and makes repetitions take effect once. The
 	// caller then handles problem.StaleTicket.
-	Ticket event.WriteTicket
+	Ticket event.IdempotencyToken
 }
 
 // CursorStore is what every API uses for cursors. Its operations are linearizable, and limited by
@@ -58,7 +58,7 @@ type CursorStore interface {
 	// WriteCursor returns problem.InvalidRequest for an offset beyond the end of the log, and
 	// problem.VersionConflict if a condition fails. Deleting an absent cursor succeeds.
 	WriteCursor(ctx context.Context, write CursorWrite) (Cursor, error)
-	IssueTicket(ctx context.Context) (event.WriteTicket, error)
+	IssueTicket(ctx context.Context) (event.IdempotencyToken, error)
 }
 
 // ValidateCursorName applies the rules of request IDs.

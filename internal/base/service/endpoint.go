@@ -24,14 +24,14 @@ func DescribeForeignMember(member Endpoint) string {
 		"check whether the data directory of one of them is from another cluster, or from a copy of this one"
 }
 
-// Origin tells a cluster from a running copy of it, which has the same ID and names.
-type Origin struct {
+// LeaderIdentity tells a cluster from a running copy of it, which has the same ID and names.
+type LeaderIdentity struct {
 	Leader Endpoint `json:"leader"`
-	// Commit is a recent committed tip.
-	Commit event.Tip `json:"commit"`
+	// Commit is a recent committed log position.
+	Commit event.LogPosition `json:"commit"`
 }
 
-// VoterSet is the addresses that a cluster has stated for its voters, oldest first. Unlike an Origin, it outlasts elections and outages.
+// VoterSet is the addresses that a cluster has stated for its voters, oldest first. Unlike a LeaderIdentity, it outlasts elections and outages.
 type VoterSet []Endpoint
 
 // maxVoterSetLength holds five voters and eleven moves.

@@ -24,13 +24,13 @@ type Member struct {
 	// KafkaAddress is empty unless the member serves Kafka clients.
 	KafkaAddress string `json:"kafka_address,omitempty"`
 	// Accusations explain a Suspect or Dead state.
-	Accusations []Accusation `json:"accusations,omitempty"`
+	Accusations []SuspicionReport `json:"accusations,omitempty"`
 	// Impairments name what is wrong with a live member. They do not change State.
 	Impairments []Impairment `json:"impairments,omitempty"`
 }
 
-// Accusation is one member's evidence against another.
-type Accusation struct {
+// SuspicionReport is one member's evidence against another.
+type SuspicionReport struct {
 	Accuser string `json:"accuser"`
 	Reason  string `json:"reason"`
 }

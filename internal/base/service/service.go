@@ -73,8 +73,8 @@ func FindRequestAt(ctx context.Context, finder RequestFinder, requestID string, 
 
 // CommitConfirmer obtains the commit position from a leader that a quorum has confirmed.
 type CommitConfirmer interface {
-	// ConfirmCommit returns a committed tip that covers everything committed before the call.
-	ConfirmCommit(ctx context.Context) (event.Tip, error)
+	// ConfirmCommit returns a committed log position that covers everything committed before the call.
+	ConfirmCommit(ctx context.Context) (event.LogPosition, error)
 }
 
 // Reader serves committed events.

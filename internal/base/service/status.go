@@ -65,7 +65,7 @@ type Status struct {
 	// AllowsUnpinnedReads is as in HistoryGuard. Only the native API reports it, because its clients apply the guard.
 	AllowsUnpinnedReads bool `json:"allows_unpinned_reads,omitempty"`
 	// Origin is nil while the member follows no leader. It is sent only in a clientproto.Discovery.
-	Origin *Origin `json:"-"`
+	Origin *LeaderIdentity `json:"-"`
 	// StatedVoters is sent there too. It is empty until a seed or a leader has stated the addresses, which those of v0.1.0 never do.
 	StatedVoters VoterSet `json:"-"`
 	// FormerVoterAddresses is sent there too. A voter lists the addresses at which the original runs if its cluster is a copy.
@@ -131,8 +131,8 @@ type Leadership struct {
 	IsCommitStalled bool
 	// IsLinkCongested is true while that leader's link is too small for a copy of the log to each voter.
 	IsLinkCongested bool
-	// Commit is a recent committed tip. It is a hint that may be stale.
-	Commit event.Tip
+	// Commit is a recent committed log position. It is a hint that may be stale.
+	Commit event.LogPosition
 }
 
 // LatencySummary describes recent durations.

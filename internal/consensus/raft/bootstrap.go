@@ -23,11 +23,11 @@ import (
 type bootstrap struct {
 	restoredFrom, restoreSibling event.ClusterID
 
-	founders  Vector
-	proposals [MaxVoters]event.ClusterID
-	isHeld    bool
-	isSynced  [MaxVoters]bool
-	// hasOtherLog is true for a founder whose log ends differently from this voter's.
+	initialVoters Vector
+	proposals     [MaxVoters]event.ClusterID
+	isHeld        bool
+	isSynced      [MaxVoters]bool
+	// hasOtherLog is true for an initial voter whose log ends differently from this voter's.
 	hasOtherLog [MaxVoters]bool
 	// A peer's nonce is replaced only by a message that repeats the challenge drawn when the
 	// previous nonce arrived. A delayed message thus cannot bring back an earlier proposal, which
@@ -43,7 +43,7 @@ type bootstrap struct {
 
 func (r *Replica) startBootstrap() {
 	r.phase = PhaseBootstrapping
-	r.bootstrap.founders[r.config.Self] = Incarnation{Number: 1, Nonce: r.nonce, Address: r.config.Address}
+	r.bootstrap.initialVoters[r.config.Self] = Incarnation{Number: 1, Nonce: r.nonce, Address: r.config.Address}
 	r.updateProposal()
 	r.advanceBootstrap()
 }
@@ -55,7 +55,7 @@ func (r *Replica) admitCluster(message *Message) bool {
 			r.handleBootstrap(message)
 		}
 		if r.phase != PhaseBootstrapping {
-			r.replyToProcess(message, Message{Kind: KindPresence})
+			r.replyToProcess(message, Message{Kind: KindKeepalive})
 		}
 		return false
 	}
@@ -63,19 +63,19 @@ func (r *Replica) admitCluster(message *Message) bool {
 		return r.state.IsEstablished && message.ClusterID == r.state.ClusterID
 	}
 	// Any other message under the proposed ID proves that its sender saw all voters sync that ID.
-	isFounder := message.ClusterID == r.bootstrap.proposals[r.config.Self]
-	if isFounder && r.phase == PhaseBootstrapping {
+	isInitialVoter := message.ClusterID == r.bootstrap.proposals[r.config.Self]
+	if isInitialVoter && r.phase == PhaseBootstrapping {
 		r.finishBootstrap()
 	}
 	if !message.Flags.Has(FlagEstablished) {
-		return isFounder
+		return isInitialVoter
 	}
 	r.recordEstablishedPeer(message)
-	if !isFounder && !r.mayJoin(message.ClusterID) {
+	if !isInitialVoter && !r.mayJoin(message.ClusterID) {
 		return false
 	}
 	r.state.IsEstablished = true
-	if isFounder {
+	if isInitialVoter {
 		r.persistState()
 		return true
 	}
@@ -131,11 +131,11 @@ func (r *Replica) handleBootstrap(message *Message) {
 	if message.RequesterNonce != 0 && message.RequesterNonce == b.sentChallenges[from] {
 		b.hasAnswered[from] = true
 	}
-	if b.founders[from] != message.Vector[from] {
+	if b.initialVoters[from] != message.Vector[from] {
 		if b.sentChallenges[from] != 0 && message.RequesterNonce != b.sentChallenges[from] {
 			return
 		}
-		b.founders[from], b.sentChallenges[from] = message.Vector[from], r.drawNonce()
+		b.initialVoters[from], b.sentChallenges[from] = message.Vector[from], r.drawNonce()
 		r.updateProposal()
 	}
 	b.hasOtherLog[from] = !message.ClusterID.IsZero() && message.Last != r.log.getLast()
@@ -146,23 +146,23 @@ func (r *Replica) handleBootstrap(message *Message) {
 func (r *Replica) updateProposal() {
 	b, self := &r.bootstrap, r.config.Self
 	// A voter that knows that it lost data is not new, so it only waits for an established peer.
-	if !r.state.HasLostData && r.countPeers(func(id VoterID) bool { return b.founders[id].Nonce == 0 }) == 0 {
-		b.proposals[self], b.isSynced[self], b.written = b.hashFounders(r.log.getLast()), false, 0
+	if !r.state.HasLostData && r.countPeers(func(id VoterID) bool { return b.initialVoters[id].Nonce == 0 }) == 0 {
+		b.proposals[self], b.isSynced[self], b.written = b.hashInitialVoters(r.log.getLast()), false, 0
 		r.phase = PhaseBootstrapping
 		r.leaveRoles()
 	}
 	r.broadcastProposal()
 }
 
-func (b *bootstrap) hashFounders(start event.Tip) event.ClusterID {
+func (b *bootstrap) hashInitialVoters(start event.LogPosition) event.ClusterID {
 	var encoder wire.Encoder
-	b.founders.encode(&encoder)
+	b.initialVoters.encode(&encoder)
 	start.Encode(&encoder)
 	digest := sha256.Sum256(encoder.Buffer)
 	return b.deriveClusterID([16]byte(digest[:]), start)
 }
 
-func (b *bootstrap) deriveClusterID(hash [16]byte, start event.Tip) event.ClusterID {
+func (b *bootstrap) deriveClusterID(hash [16]byte, start event.LogPosition) event.ClusterID {
 	return cmp.Or(b.restoreSibling, b.restoredFrom).DeriveSuccessor(hash, start)
 }
 
@@ -180,7 +180,7 @@ func (r *Replica) advanceBootstrap() {
 		return
 	}
 	if b.written == 0 {
-		r.state = HardState{ClusterID: proposal, Term: r.log.getLast().Term, Vector: b.founders}
+		r.state = HardState{ClusterID: proposal, Term: r.log.getLast().Term, Vector: b.initialVoters}
 		b.written = r.persistState()
 	}
 	if !r.isPassed(b.written) {
@@ -212,7 +212,7 @@ func (r *Replica) broadcastProposal() {
 	for _, id := range r.peerIDs {
 		r.effects.Messages = append(r.effects.Messages, Message{
 			Kind: KindBootstrap, To: id, From: self, Nonce: r.nonce, Round: uint64(b.sentChallenges[id]), RequesterNonce: b.receivedChallenges[id],
-			ClusterID: b.proposals[self], Vector: b.founders, Last: r.log.getLast(), Flags: flagIf(b.isSynced[self], FlagSynced),
+			ClusterID: b.proposals[self], Vector: b.initialVoters, Last: r.log.getLast(), Flags: flagIf(b.isSynced[self], FlagSynced),
 		})
 	}
 }

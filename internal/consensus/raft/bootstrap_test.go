@@ -14,7 +14,7 @@ func TestProvisionalIDIsALossOnlyBesideAClusterWithBatches(t *testing.T) {
 		for turn := range VoterID(2 * (MaxVoters - 1)) {
 			from := 1 + turn%(MaxVoters-1)
 			reply := Message{
-				Kind: KindAskReply, From: from, Nonce: 1, Round: 1, RequesterNonce: replica.nonce, ClusterID: event.ClusterID{2},
+				Kind: KindIncarnationQueryReply, From: from, Nonce: 1, Round: 1, RequesterNonce: replica.nonce, ClusterID: event.ClusterID{2},
 				Flags: FlagEstablished | FlagProvisional, Vector: Vector{{Number: 1, Nonce: 3, Address: "a:1"}},
 			}
 			if from == 1 {
@@ -36,7 +36,7 @@ func TestAdoptingAClusterIDIsALossOnlyForAnEmptyDisk(t *testing.T) {
 			if replica.state.IsEstablished {
 				t.Errorf("the voter adopted an ID that only %d of 5 voters stated", from-1)
 			}
-			replica.Step(0, &Message{Kind: KindPresence, From: from, Nonce: 1, RequesterNonce: replica.nonce, ClusterID: event.ClusterID{2}, Flags: FlagEstablished})
+			replica.Step(0, &Message{Kind: KindKeepalive, From: from, Nonce: 1, RequesterNonce: replica.nonce, ClusterID: event.ClusterID{2}, Flags: FlagEstablished})
 		}
 		if replica.state.ClusterID != (event.ClusterID{2}) || replica.state.HasLostData != expected {
 			t.Errorf("with the stored ID %s the state becomes %+v, expected the sender's ID and HasLostData = %t", storedID, replica.state, expected)
@@ -48,11 +48,11 @@ func TestHeldBootstrapStoresNoClusterID(t *testing.T) {
 	config := Config{VoterCount: 3, Address: "a:1", Limits: DefaultLimits, Random: rand.New(rand.NewPCG(1, 1))}
 	replica := NewReplica(config, 0, DiskImage{})
 	replica.HoldBootstrap(0, true)
-	founders := Vector{1: {Number: 1, Nonce: 3, Address: "b:1"}, 2: {Number: 1, Nonce: 5, Address: "c:1"}}
+	initialVoters := Vector{1: {Number: 1, Nonce: 3, Address: "b:1"}, 2: {Number: 1, Nonce: 5, Address: "c:1"}}
 	// The first round supplies the nonces, and the second agrees with the resulting proposal.
 	for range 2 {
 		for from := VoterID(1); from < 3; from++ {
-			replica.Step(0, &Message{Kind: KindBootstrap, From: from, Vector: founders, ClusterID: replica.bootstrap.proposals[0]})
+			replica.Step(0, &Message{Kind: KindBootstrap, From: from, Vector: initialVoters, ClusterID: replica.bootstrap.proposals[0]})
 		}
 	}
 	if !replica.state.ClusterID.IsZero() {
@@ -63,16 +63,16 @@ func TestHeldBootstrapStoresNoClusterID(t *testing.T) {
 	}
 }
 
-func TestFounderNamesThePeerThatHoldsTheBootstrap(t *testing.T) {
+func TestInitialVoterNamesThePeerThatHoldsTheBootstrap(t *testing.T) {
 	config := Config{VoterCount: 3, Address: "a:1", Limits: DefaultLimits, Random: rand.New(rand.NewPCG(1, 1))}
 	replica := NewReplica(config, 0, DiskImage{})
-	founders := Vector{1: {Number: 1, Nonce: 3, Address: "b:1"}, 2: {Number: 1, Nonce: 5, Address: "c:1"}}
+	initialVoters := Vector{1: {Number: 1, Nonce: 3, Address: "b:1"}, 2: {Number: 1, Nonce: 5, Address: "c:1"}}
 	for range 2 {
 		for from := VoterID(1); from < 3; from++ {
-			replica.Step(0, &Message{Kind: KindBootstrap, From: from, Vector: founders, ClusterID: replica.bootstrap.proposals[0], Flags: flagIf(from == 1, FlagSynced)})
+			replica.Step(0, &Message{Kind: KindBootstrap, From: from, Vector: initialVoters, ClusterID: replica.bootstrap.proposals[0], Flags: flagIf(from == 1, FlagSynced)})
 		}
 	}
-	if waitReason, missing := replica.FindWaitReason(); waitReason != WaitReasonFounderProposals || len(missing) != 1 || missing[0] != 2 {
+	if waitReason, missing := replica.FindWaitReason(); waitReason != WaitReasonInitialVoterProposals || len(missing) != 1 || missing[0] != 2 {
 		t.Errorf("the wait reason is %d for voters %v, expected WaitReasonFounderProposals for voter 2", waitReason, missing)
 	}
 }

@@ -2,12 +2,12 @@ package raft
 
 import "github.com/quorlog/quorlog/internal/base/event"
 
-// GetCatchUpTarget returns the highest tip that this voter knows its cluster to have committed.
+// GetCatchUpTarget returns the highest log position that this voter knows its cluster to have committed.
 // The driver gives InstallCommitted only batches whose checksum chain leads to it.
 //
 // It is the leader's, or without a leader that of a trusted peer. A peer that has proven nothing
 // about its disk counts only once the trusted ones have no more, and only if the restore awaits it.
-func (r *Replica) GetCatchUpTarget() event.Tip {
+func (r *Replica) GetCatchUpTarget() event.LogPosition {
 	target := r.log.getCommit()
 	raiseTarget := func(isEligible func(VoterID) bool) {
 		for _, id := range r.peerIDs {

@@ -38,8 +38,8 @@ const (
 type DiskImage struct {
 	// State is the zero value if the disk has none.
 	State HardState
-	// Committed is a tip of the stored log that is known to be committed.
-	Committed event.Tip
+	// Committed is a log position of the stored log that is known to be committed.
+	Committed event.LogPosition
 	// Tail is every stored batch after Committed. It is durable.
 	Tail      []event.Batch
 	Freshness Freshness

@@ -3,31 +3,31 @@ package raft
 import "github.com/quorlog/quorlog/internal/base/event"
 
 // HasDiverged reports whether two voters have committed different batches, as far as the one whose
-// commit position is own can tell. findTip describes that voter's log through an index, unless it cannot be read.
+// commit position is own can tell. findLogPosition describes that voter's log through an index, unless it cannot be read.
 //
 // A copy of a cluster keeps its ID, so the drivers of both voters call this before they exchange a message.
-func HasDiverged(own, peer event.Tip, findTip func(event.Index) (tip event.Tip, isFound bool)) bool {
+func HasDiverged(own, peer event.LogPosition, findLogPosition func(event.Index) (logPosition event.LogPosition, isFound bool)) bool {
 	if peer.Index == 0 || peer.Index > own.Index {
 		return false
 	}
 	if peer.Index == own.Index {
 		return peer != own
 	}
-	tip, isFound := findTip(peer.Index)
-	return isFound && tip != peer
+	logPosition, isFound := findLogPosition(peer.Index)
+	return isFound && logPosition != peer
 }
 
-// FindRecentTip describes the committed log through index, if that batch is in memory.
-func (r *Replica) FindRecentTip(index event.Index) (tip event.Tip, isFound bool) {
+// FindRecentLogPosition describes the committed log through index, if that batch is in memory.
+func (r *Replica) FindRecentLogPosition(index event.Index) (logPosition event.LogPosition, isFound bool) {
 	if index < r.log.base.Index || index > r.log.commitIndex {
-		return event.Tip{}, false
+		return event.LogPosition{}, false
 	}
-	return r.log.getTip(index), true
+	return r.log.getLogPosition(index), true
 }
 
 // yieldsTo reports whether the log that ends at own equals the one that ends at other, or loses an election to it.
 // Logs of two histories can end at the same term and index.
-func yieldsTo(own, other event.Tip) bool { return own == other || own.IsBehind(other) }
+func yieldsTo(own, other event.LogPosition) bool { return own == other || own.IsBehind(other) }
 
 // isAheadOfTrustedPeers reports whether this log ends beyond those of a trusted majority, so in batches that
 // are not committed. If a copy of the cluster wrote them in a later term, they would win an election against

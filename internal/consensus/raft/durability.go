@@ -56,12 +56,12 @@ func (r *Replica) storeBatches(batches []event.Batch) {
 
 // mergeBatches makes the log contain batches, which extend previous, and returns their end.
 // It fails, changing nothing, if the log lacks previous or has a different committed batch.
-func (r *Replica) mergeBatches(previous event.Tip, batches []event.Batch) (end event.Tip, ok bool) {
-	for len(batches) > 0 && (previous.Index < r.log.base.Index || r.log.contains(batches[0].Tip())) {
-		previous, batches = batches[0].Tip(), batches[1:]
+func (r *Replica) mergeBatches(previous event.LogPosition, batches []event.Batch) (end event.LogPosition, ok bool) {
+	for len(batches) > 0 && (previous.Index < r.log.base.Index || r.log.contains(batches[0].LogPosition())) {
+		previous, batches = batches[0].LogPosition(), batches[1:]
 	}
 	if !r.log.contains(previous) || len(batches) > 0 && previous.Index < r.log.commitIndex {
-		return event.Tip{}, false
+		return event.LogPosition{}, false
 	}
 	if len(batches) == 0 {
 		return previous, true
@@ -70,7 +70,7 @@ func (r *Replica) mergeBatches(previous event.Tip, batches []event.Batch) (end e
 	r.observeTerm(last.Term())
 	r.storeBatches(batches)
 	r.commitThrough(last.CommitIndex())
-	return last.Tip(), true
+	return last.LogPosition(), true
 }
 
 func (r *Replica) commitThrough(index event.Index) {

@@ -42,7 +42,7 @@ const (
 	NoticeElected            NoticeKind = "elected"
 	NoticeQuorumLost         NoticeKind = "quorum_lost"
 	NoticeDiskStalled        NoticeKind = "disk_stalled"
-	NoticeUnfitToLead        NoticeKind = "unfit_to_lead"
+	NoticeIneligible         NoticeKind = "unfit_to_lead"
 	NoticeLeaderSlow         NoticeKind = "leader_slow"
 	NoticePathsBlocked       NoticeKind = "paths_blocked"
 	NoticeTransferred        NoticeKind = "transferred"

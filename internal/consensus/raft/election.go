@@ -33,7 +33,7 @@ type ballot struct {
 }
 
 func (r *Replica) canLead() bool {
-	return r.phase == PhaseVerified && !r.health.IsUnfitToLead && r.getDiskDelay() < maxCandidateDiskDelay
+	return r.phase == PhaseVerified && !r.health.IsIneligible && r.getDiskDelay() < maxCandidateDiskDelay
 }
 
 // canCampaign also admits an unfit voter that keeps refusing pre-votes for its longer log. In a bare majority no other voter can win.

@@ -16,10 +16,10 @@ import (
 // sendAppend sends batches, which may be empty, after the sentIndex of voter id.
 func (r *Replica) sendAppend(id VoterID, batches []event.Batch) {
 	p := &r.leading.progress[id]
-	previous := r.log.getTip(p.sentIndex)
+	previous := r.log.getLogPosition(p.sentIndex)
 	p.sentIndex += event.Index(len(batches))
 	if forwarder := r.GetForwarder(id); forwarder != NoVoter {
-		r.sendMessage(forwarder, Message{Kind: KindForwardRequest, Round: p.epoch, Previous: previous, Peer: id, End: r.log.getTip(p.sentIndex)})
+		r.sendMessage(forwarder, Message{Kind: KindForwardRequest, Round: p.epoch, Previous: previous, Peer: id, End: r.log.getLogPosition(p.sentIndex)})
 	} else {
 		r.sendMessage(id, Message{Kind: KindAppend, Round: p.epoch, Previous: previous, Batches: batches})
 	}

@@ -18,13 +18,13 @@ var (
 )
 
 func buildSampleMessage() Message {
-	first := event.BuildBatch(event.Tip{}, 1, 0, 10, nil)
-	second := event.BuildBatch(first.Tip(), 2, 1, 20, nil)
-	third := event.BuildBatch(second.Tip(), 3, 2, 30, nil)
+	first := event.BuildBatch(event.LogPosition{}, 1, 0, 10, nil)
+	second := event.BuildBatch(first.LogPosition(), 2, 1, 20, nil)
+	third := event.BuildBatch(second.LogPosition(), 3, 2, 30, nil)
 	return Message{
 		Kind: KindAppend, To: 1, From: 4, Nonce: 5, ClusterID: event.ClusterID{1}, Vector: sampleVector, Term: 3,
-		Flags: FlagEstablished | FlagUrgent, Last: third.Tip(), Commit: second.Tip(), Round: 6, RequesterNonce: 7,
-		AcceptedIndex: 9, DurableIndex: 8, Rank: 2, Successor: NoVoter, Previous: first.Tip(), Batches: []event.Batch{second, third},
+		Flags: FlagEstablished | FlagUrgent, Last: third.LogPosition(), Commit: second.LogPosition(), Round: 6, RequesterNonce: 7,
+		AcceptedIndex: 9, DurableIndex: 8, Rank: 2, Successor: NoVoter, Previous: first.LogPosition(), Batches: []event.Batch{second, third},
 	}
 }
 

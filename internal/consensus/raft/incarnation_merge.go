@@ -1,12 +1,12 @@
 package raft
 
-// isCredible reports whether this voter adopts the incarnations that message states.
+// acceptsVector reports whether this voter adopts the incarnations that message states.
 //
 // A directory from a copy of the cluster has incarnations that never existed in this one, and they
 // would supersede every voter at once. A fenced voter counts nothing from a sender that is not
 // fenced, so it may ignore what that sender knows. It must not once the untrusted voters are a
 // majority, because they can then recover only with a current reply from every voter.
-func (r *Replica) isCredible(message *Message) bool {
+func (r *Replica) acceptsVector(message *Message) bool {
 	isUntrusted := func(id VoterID) bool { return r.isInContact(id) && !r.contacts[id].flags.Has(FlagTrusted) }
 	if !r.isFenced() || message.Flags.Has(FlagTrusted) || message.Kind.isFromFencedSender() {
 		return true
@@ -20,17 +20,17 @@ func (r *Replica) isCredible(message *Message) bool {
 
 // mergeVector adopts higher incarnations, and erases what was counted from the superseded ones.
 func (r *Replica) mergeVector(message *Message) {
-	isCredible, hasChanged := r.isCredible(message), false
+	acceptsVector, hasChanged := r.acceptsVector(message), false
 	for _, id := range r.peerIDs {
 		stated, isClaim := message.Vector[id], id == message.From && (message.Kind == KindFence || message.Flags.Has(FlagOwner))
-		if (isClaim || message.Flags.Has(FlagTrusted)) && r.recovery.vouched[id].isBefore(stated) {
-			r.recovery.vouched[id] = stated
+		if (isClaim || message.Flags.Has(FlagTrusted)) && r.recovery.confirmedVector[id].isBefore(stated) {
+			r.recovery.confirmedVector[id] = stated
 			// A disputed report is from an incarnation below stated, which the merge may already have.
 			if stated.isBefore(r.state.Vector[id]) || r.recovery.asked[id].isDisputed || r.recovery.fenced[id].isDisputed {
 				r.cancelReports(id)
 			}
 		}
-		if (isClaim || isCredible) && r.state.Vector[id].isBefore(stated) {
+		if (isClaim || acceptsVector) && r.state.Vector[id].isBefore(stated) {
 			if r.state.Vector[id].mayHaveReplaced(stated) {
 				r.earlierReplacement.overtaken[id] = r.state.Vector[id]
 			}
@@ -48,8 +48,8 @@ func (r *Replica) mergeVector(message *Message) {
 	if hasChanged {
 		r.persistState()
 	}
-	isVouched := message.Kind == KindPresence && message.Flags.Has(FlagSuperseded)
-	if own := message.Vector[r.config.Self]; (isCredible || isVouched) && r.announced.isBefore(own) {
+	isVouched := message.Kind == KindKeepalive && message.Flags.Has(FlagSuperseded)
+	if own := message.Vector[r.config.Self]; (acceptsVector || isVouched) && r.announced.isBefore(own) {
 		r.handleSupersession(own, message.Flags.Has(FlagTrusted))
 	}
 }
@@ -66,7 +66,7 @@ func (r *Replica) cancelReports(id VoterID) {
 func (r *Replica) isOutdated(message *Message) bool {
 	known := &r.state.Vector
 	if !r.isFenced() && message.Flags.Has(FlagTrusted) && message.Kind != KindFence {
-		known = &r.recovery.vouched
+		known = &r.recovery.confirmedVector
 	}
 	return message.Vector[message.From].isBefore(known[message.From])
 }
@@ -78,9 +78,9 @@ func (r *Replica) isOutdated(message *Message) bool {
 //  2. The fence reaches only this voter, while it is recovering.
 //  3. This voter drops every report of X, and X never learns why.
 func (r *Replica) replyToOutdatedSender(message *Message) {
-	reply := r.setSenderFields(message.From, Message{Kind: KindPresence})
-	if vouched := r.recovery.vouched[message.From]; !r.isTrusted() && message.Vector[message.From].isBefore(vouched) {
-		reply.Vector[message.From] = vouched
+	reply := r.setSenderFields(message.From, Message{Kind: KindKeepalive})
+	if confirmedVector := r.recovery.confirmedVector[message.From]; !r.isTrusted() && message.Vector[message.From].isBefore(confirmedVector) {
+		reply.Vector[message.From] = confirmedVector
 		reply.Flags |= FlagSuperseded
 	}
 	r.effects.Replies = append(r.effects.Replies, reply)

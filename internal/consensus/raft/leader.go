@@ -54,7 +54,7 @@ func (r *Replica) becomeLeader() {
 // histories of two clusters differ, and so do those of a cluster and its copy from their next elections on.
 func (r *Replica) buildFirstBatch() event.Batch {
 	last := r.log.getLast()
-	first := event.Draft{Term: r.state.Term, CommitIndex: r.log.commitIndex, Timestamp: last.Timestamp + event.Timestamp(r.nonce%maxFirstBatchNanoseconds)}
+	first := event.UnencodedBatch{Term: r.state.Term, CommitIndex: r.log.commitIndex, Timestamp: last.Timestamp + event.Timestamp(r.nonce%maxFirstBatchNanoseconds)}
 	if last.Index == 0 {
 		first.Timestamp, first.FeatureLevel = event.Timestamp(uint32(r.nonce)), r.initialFeatureLevel
 	}

@@ -8,10 +8,10 @@ import (
 )
 
 func TestLeadersOfAClusterAndItsCopyBuildDifferentFirstBatches(t *testing.T) {
-	last := event.BuildBatch(event.Tip{}, 1, 0, event.Timestamp(50*365*24*time.Hour), nil).Tip()
-	buildFirstBatch := func(nonce Nonce) event.Tip {
+	last := event.BuildBatch(event.LogPosition{}, 1, 0, event.Timestamp(50*365*24*time.Hour), nil).LogPosition()
+	buildFirstBatch := func(nonce Nonce) event.LogPosition {
 		leader := Replica{nonce: nonce, state: HardState{Term: 2}, log: newTail(DiskImage{Committed: last})}
-		return leader.buildFirstBatch().Tip()
+		return leader.buildFirstBatch().LogPosition()
 	}
 	original, copied := buildFirstBatch(0x1234_5678_9ABC_DEF1), buildFirstBatch(0x0FED_CBA9_8765_4321)
 	if original.Checksum == copied.Checksum {

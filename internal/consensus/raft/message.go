@@ -10,13 +10,13 @@ type MessageKind uint8
 
 // The message kinds.
 const (
-	// KindPresence carries only the common fields. It is periodic, and tells outdated senders.
-	KindPresence MessageKind = iota + 1
+	// KindKeepalive carries only the common fields. It is periodic, and tells outdated senders.
+	KindKeepalive MessageKind = iota + 1
 	// KindBootstrap proposes ClusterID, which is zero until the sender knows every voter's nonce.
 	KindBootstrap
-	// KindAsk requests the receiver's vector.
-	KindAsk
-	KindAskReply
+	// KindIncarnationQuery requests the receiver's vector.
+	KindIncarnationQuery
+	KindIncarnationQueryReply
 	// KindFence requests that the receiver make the sender's new incarnation durable.
 	KindFence
 	KindFenceReply
@@ -76,7 +76,7 @@ const (
 	FlagCommitStalled
 	// FlagOwner, on every message, means that the sender has announced an incarnation of its own.
 	FlagOwner
-	// FlagNameInUse, on KindAskReply, means that the sender hears another process that owns the receiver's name.
+	// FlagNameInUse, on KindIncarnationQueryReply, means that the sender hears another process that owns the receiver's name.
 	FlagNameInUse
 	// FlagForwarding, on every message, means that the sender knows the forwarding kinds. Release v0.1.0 does not.
 	FlagForwarding
@@ -87,7 +87,7 @@ const (
 	// FlagReportedIncarnation, on every kind but KindBootstrap, means that the sender's own entry in Vector
 	// is what a peer reported, and not what the sender's disk holds.
 	FlagReportedIncarnation = FlagSynced
-	// FlagSuperseded, on KindPresence, means that the receiver's entry in Vector was stated to the sending
+	// FlagSuperseded, on KindKeepalive, means that the receiver's entry in Vector was stated to the sending
 	// process by its owner or by a trusted voter, and so does not come from the sender's disk.
 	FlagSuperseded = FlagNameInUse
 )
@@ -114,12 +114,12 @@ type Message struct {
 	Vector    Vector
 	Term      event.Term
 	Flags     Flags
-	Last      event.Tip
-	Commit    event.Tip
+	Last      event.LogPosition
+	Commit    event.LogPosition
 
 	// Round numbers a request, and its reply repeats it.
 	Round uint64
-	// RequesterNonce, on KindAskReply, names the process that asked. On KindBootstrap it repeats
+	// RequesterNonce, on KindIncarnationQueryReply, names the process that asked. On KindBootstrap it repeats
 	// the Round that the receiver last sent.
 	RequesterNonce Nonce
 	// AcceptedIndex and DurableIndex, on replies to the leader, end the prefix of the leader's
@@ -129,11 +129,11 @@ type Message struct {
 	Rank      uint8
 	Successor VoterID
 	// Batches extend the log that ends at Previous.
-	Previous event.Tip
+	Previous event.LogPosition
 	Batches  []event.Batch
 	// Peer and End are encoded only if Kind.IsForwarding.
 	Peer VoterID
-	End  event.Tip
+	End  event.LogPosition
 }
 
 // GetLastHop returns the voter on whose connection the message arrives.
@@ -182,18 +182,18 @@ func DecodeMessage(payload []byte) (Message, error) {
 		Vector:         decodeVector(decoder),
 		Term:           event.Term(decoder.ReadUvarint()),
 		Flags:          Flags(decoder.ReadUvarint()),
-		Last:           event.DecodeTip(decoder),
-		Commit:         event.DecodeTip(decoder),
+		Last:           event.DecodeLogPosition(decoder),
+		Commit:         event.DecodeLogPosition(decoder),
 		Round:          decoder.ReadUvarint(),
 		RequesterNonce: Nonce(decoder.ReadUvarint()),
 		AcceptedIndex:  event.Index(decoder.ReadUvarint()),
 		DurableIndex:   event.Index(decoder.ReadUvarint()),
 		Rank:           decoder.ReadUint8(),
 		Successor:      VoterID(decoder.ReadUint8()),
-		Previous:       event.DecodeTip(decoder),
+		Previous:       event.DecodeLogPosition(decoder),
 	}
 	if message.Kind.IsForwarding() {
-		message.Peer, message.End = VoterID(decoder.ReadUint8()), event.DecodeTip(decoder)
+		message.Peer, message.End = VoterID(decoder.ReadUint8()), event.DecodeLogPosition(decoder)
 	}
 	batches, err := event.ParseBatches(decoder.ReadRaw(decoder.Len()))
 	if err != nil {

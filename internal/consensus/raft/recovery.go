@@ -28,8 +28,8 @@ type recovery struct {
 	isIntact bool
 	// isAttested is true from an operator's attestation until this voter is verified.
 	isAttested bool
-	// vouched holds the highest incarnations that trusted peers, or their owners, have stated to this process.
-	vouched Vector
+	// confirmedVector holds the highest incarnations that trusted peers, or their owners, have stated to this process.
+	confirmedVector Vector
 
 	asked, fenced      [MaxVoters]report
 	incarnationWritten barrier
@@ -49,7 +49,7 @@ type report struct {
 	nonce        Nonce
 	flags        Flags
 	term         event.Term
-	last, commit event.Tip
+	last, commit event.LogPosition
 	// isDisputed is true if this voter's disk has a higher incarnation of the sender.
 	isDisputed bool
 	receivedAt clock.Instant
@@ -113,7 +113,7 @@ func (r *Replica) tickRecovery() {
 func (r *Replica) sendRecoveryRequests() {
 	r.recovery.resendAt = r.now.Add(resendInterval)
 	if r.phase == PhaseAsking {
-		r.broadcastMessage(Message{Kind: KindAsk, Round: r.recovery.attempt})
+		r.broadcastMessage(Message{Kind: KindIncarnationQuery, Round: r.recovery.attempt})
 	} else if r.recovery.incarnationWritten == 0 {
 		r.broadcastMessage(Message{Kind: KindFence})
 	}
@@ -179,7 +179,7 @@ func (r *Replica) mayReport() bool {
 
 func (r *Replica) handleAsk(message *Message, flags Flags) {
 	if r.mayReport() {
-		reply := r.setSenderFields(message.From, Message{Kind: KindAskReply, Round: message.Round, RequesterNonce: message.Nonce, Flags: flags})
+		reply := r.setSenderFields(message.From, Message{Kind: KindIncarnationQueryReply, Round: message.Round, RequesterNonce: message.Nonce, Flags: flags})
 		reply.Vector[message.From] = r.selectAskedIncarnation(message)
 		r.effects.Replies = append(r.effects.Replies, reply)
 	}
@@ -303,7 +303,7 @@ func (r *Replica) finishFencing() {
 	if r.hasTrustedPeers(&replies) {
 		r.discardReports(&replies, func(id VoterID) bool { return !replies[id].flags.Has(FlagTrusted) })
 		for _, id := range r.peerIDs {
-			r.state.Vector[id] = r.recovery.vouched[id]
+			r.state.Vector[id] = r.recovery.confirmedVector[id]
 		}
 	}
 	term := max(r.state.Term, own.Term)

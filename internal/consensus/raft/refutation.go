@@ -12,9 +12,9 @@ type peerStatement struct {
 	incarnation Incarnation
 	flags       Flags
 	term        event.Term
-	last        event.Tip
-	// ownTip, once the driver has read it, describes this voter's log through last.Index.
-	ownTip event.Tip
+	last        event.LogPosition
+	// ownLogPosition, once the driver has read it, describes this voter's log through last.Index.
+	ownLogPosition event.LogPosition
 }
 
 func (s *peerStatement) recordMessage(message *Message) {
@@ -42,7 +42,7 @@ func (r *Replica) discardsPeerBatch(_ VoterID, statement *peerStatement) bool {
 	case last.Index >= r.log.base.Index:
 		return !r.log.contains(last)
 	}
-	return statement.ownTip.Index == last.Index && statement.ownTip != last
+	return statement.ownLogPosition.Index == last.Index && statement.ownLogPosition != last
 }
 
 // isOriginRefuted reports whether the peers show that this directory comes from a copy of the cluster, and that its log would replace
@@ -72,24 +72,24 @@ func (r *Replica) isOriginRefuted() bool {
 		(r.countStatements(deniesDirectory) >= r.majority || r.countStatements(isUnrecognized) > 0 && r.countStatements(hasCommittedConflict) > 0)
 }
 
-// ListRequiredTipIndexes returns the committed batches that this voter must compare with the ends of its peers' logs, and
-// does not have in memory. The driver reads them from this voter's own log, and calls ReportStoredTip.
-func (r *Replica) ListRequiredTipIndexes() (indexes []event.Index) {
+// ListRequiredLogPositionIndexes returns the committed batches that this voter must compare with the ends of its peers' logs, and
+// does not have in memory. The driver reads them from this voter's own log, and calls ReportStoredLogPosition.
+func (r *Replica) ListRequiredLogPositionIndexes() (indexes []event.Index) {
 	for _, id := range r.peerIDs {
 		s := &r.provenance.statements[id]
 		if index := s.last.Index; r.hasUnsettledOrigin() && s.clusterID == r.state.ClusterID &&
-			0 < index && index < r.log.base.Index && index != s.ownTip.Index && !slices.Contains(indexes, index) {
+			0 < index && index < r.log.base.Index && index != s.ownLogPosition.Index && !slices.Contains(indexes, index) {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
 }
 
-// ReportStoredTip describes this voter's log through an index of ListRequiredTipIndexes.
-func (r *Replica) ReportStoredTip(tip event.Tip) {
+// ReportStoredLogPosition describes this voter's log through an index of ListRequiredLogPositionIndexes.
+func (r *Replica) ReportStoredLogPosition(logPosition event.LogPosition) {
 	for _, id := range r.peerIDs {
-		if s := &r.provenance.statements[id]; s.last.Index == tip.Index {
-			s.ownTip = tip
+		if s := &r.provenance.statements[id]; s.last.Index == logPosition.Index {
+			s.ownLogPosition = logPosition
 		}
 	}
 }

@@ -37,10 +37,10 @@ func (p Phase) String() string {
 
 // Health is what the driver knows about local resources.
 type Health struct {
-	// IsUnfitToLead means unrepaired damage or an incomplete request ID index. It prevents
+	// IsIneligible means unrepaired damage or an incomplete request ID index. It prevents
 	// campaigns unless this voter's log blocks an election, and a leader transfers if it lasts.
-	IsUnfitToLead bool
-	// IsFeatureLevelUnknown accompanies IsUnfitToLead, and prevents every campaign.
+	IsIneligible bool
+	// IsFeatureLevelUnknown accompanies IsIneligible, and prevents every campaign.
 	IsFeatureLevelUnknown bool
 	IsStorageFull         bool
 	// HasDivergedPeer means that a running voter has committed other batches; see HasDiverged.
@@ -103,7 +103,7 @@ type contact struct {
 	nonce        Nonce
 	term         event.Term
 	flags        Flags
-	last, commit event.Tip
+	last, commit event.LogPosition
 }
 
 // NewReplica starts a voter from what its disk holds.
@@ -167,7 +167,7 @@ func (r *Replica) Tick(now clock.Instant) {
 	}
 	if now >= r.presenceAt {
 		r.presenceAt = now.Add(presenceInterval)
-		r.broadcastMessage(Message{Kind: KindPresence})
+		r.broadcastMessage(Message{Kind: KindKeepalive})
 		if r.resignedTerm != 0 && r.resignedTerm == r.state.Term {
 			r.broadcastMessage(Message{Kind: KindResign, Successor: NoVoter}) // The first may have been lost.
 		}
@@ -199,12 +199,12 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 	}
 	r.provenance.recognizeSender(message)
 	if r.isNameInUse(message) {
-		if message.Kind == KindAsk {
+		if message.Kind == KindIncarnationQuery {
 			r.handleAsk(message, FlagNameInUse)
 		}
 		return
 	}
-	if r.mergeVector(message); message.Kind != KindAsk {
+	if r.mergeVector(message); message.Kind != KindIncarnationQuery {
 		if r.isOutdated(message) {
 			r.replyToOutdatedSender(message)
 			return
@@ -212,10 +212,10 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 		r.contacts[message.From] = contact{expiresAt: now.Add(PauseTimeout), nonce: message.Nonce, term: message.Term, flags: message.Flags, last: message.Last, commit: message.Commit}
 	}
 	switch message.Kind {
-	case KindPresence:
-	case KindAsk:
+	case KindKeepalive:
+	case KindIncarnationQuery:
 		r.handleAsk(message, 0)
-	case KindAskReply:
+	case KindIncarnationQueryReply:
 		r.handleAskReply(message)
 	case KindFence:
 		r.handleFence(message)
@@ -234,7 +234,7 @@ func (r *Replica) stepFenced(message *Message) {
 		return
 	}
 	if message.Vector[r.config.Self].isBefore(r.announced) {
-		r.replyToProcess(message, Message{Kind: KindPresence})
+		r.replyToProcess(message, Message{Kind: KindKeepalive})
 		return
 	}
 	r.observeTerm(message.Term)

@@ -8,16 +8,16 @@ import (
 // restore is the last step of recovery. Any log that is not behind target holds every committed
 // batch that this voter acknowledged in an earlier incarnation.
 type restore struct {
-	target      event.Tip
+	target      event.LogPosition
 	termWritten barrier
 	// cursor is where the next copy request starts.
-	cursor       event.Tip
+	cursor       event.LogPosition
 	sourceSeenAt clock.Instant
 }
 
 func (r *Replica) finishRestore() {
 	s := &r.recovery.restore
-	if r.isPassed(s.termWritten) && !r.log.getTip(r.log.durableIndex).IsBehind(s.target) {
+	if r.isPassed(s.termWritten) && !r.log.getLogPosition(r.log.durableIndex).IsBehind(s.target) {
 		r.phase, r.state.HasLostData, r.state.IsSuperseded, r.takeover = PhaseVerified, false, false, takeover{}
 		r.recovery.isAttested, r.earlierReplacement.mayHaveOutranked = false, false
 		r.earlierReplacement.isOwnFenceComplete, r.earlierReplacement.isReported = true, false
@@ -28,7 +28,7 @@ func (r *Replica) finishRestore() {
 
 // isSource reports whether this voter may copy from a peer with the given flags, whose log ends at last. Any other
 // log of an untrusted peer may come from a copy of the cluster, even if that peer reported the target a moment ago.
-func (s *restore) isSource(flags Flags, last event.Tip) bool {
+func (s *restore) isSource(flags Flags, last event.LogPosition) bool {
 	return last == s.target || !last.IsBehind(s.target) && flags.Has(FlagTrusted)
 }
 
@@ -78,7 +78,7 @@ func (r *Replica) requestCopy(source VoterID) {
 
 // handleCopy serves only the tail. The requester fetches the older batches, which have committed.
 func (r *Replica) handleCopy(message *Message) {
-	for _, previous := range []event.Tip{message.Previous, message.Commit} {
+	for _, previous := range []event.LogPosition{message.Previous, message.Commit} {
 		if previous.Index >= message.Commit.Index && r.log.contains(previous) {
 			batches := r.log.listBatches(previous.Index, r.log.getLastIndex(), r.config.Limits.MessageBytes)
 			r.sendMessage(message.From, Message{Kind: KindCopyReply, Previous: previous, Batches: batches})

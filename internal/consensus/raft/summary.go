@@ -23,7 +23,7 @@ type Summary struct {
 	IsCandidate bool
 	// IsDisplaced is true while another running process owns this voter's name.
 	IsDisplaced bool
-	Commit      event.Tip
+	Commit      event.LogPosition
 	// StoredIndex ends the prefix that is both committed and durable here.
 	StoredIndex  event.Index
 	BacklogBytes int64

@@ -8,7 +8,7 @@ import "github.com/quorlog/quorlog/internal/base/event"
 // Invariant: base.Index <= commitIndex <= last index, and commitIndex never falls.
 // Invariant: base.Index <= durableIndex <= last index.
 type tail struct {
-	base         event.Tip
+	base         event.LogPosition
 	basePosition int64
 	entries      []tailEntry
 	commitIndex  event.Index
@@ -28,23 +28,23 @@ func newTail(image DiskImage) tail {
 	return log
 }
 
-func (t *tail) getLastIndex() event.Index { return t.base.Index + event.Index(len(t.entries)) }
-func (t *tail) getLast() event.Tip        { return t.getTip(t.getLastIndex()) }
-func (t *tail) getCommit() event.Tip      { return t.getTip(t.commitIndex) }
+func (t *tail) getLastIndex() event.Index    { return t.base.Index + event.Index(len(t.entries)) }
+func (t *tail) getLast() event.LogPosition   { return t.getLogPosition(t.getLastIndex()) }
+func (t *tail) getCommit() event.LogPosition { return t.getLogPosition(t.commitIndex) }
 
 func (t *tail) getEntry(index event.Index) *tailEntry { return &t.entries[index-t.base.Index-1] }
 
-// getTip requires base.Index <= index <= last index.
-func (t *tail) getTip(index event.Index) event.Tip {
+// getLogPosition requires base.Index <= index <= last index.
+func (t *tail) getLogPosition(index event.Index) event.LogPosition {
 	if index == t.base.Index {
 		return t.base
 	}
-	return t.getEntry(index).batch.Tip()
+	return t.getEntry(index).batch.LogPosition()
 }
 
-// contains reports whether the log that ends at tip is known to be a prefix of this one.
-func (t *tail) contains(tip event.Tip) bool {
-	return t.base.Index <= tip.Index && tip.Index <= t.getLastIndex() && t.getTip(tip.Index) == tip
+// contains reports whether the log that ends at log position is known to be a prefix of this one.
+func (t *tail) contains(logPosition event.LogPosition) bool {
+	return t.base.Index <= logPosition.Index && logPosition.Index <= t.getLastIndex() && t.getLogPosition(logPosition.Index) == logPosition
 }
 
 func (t *tail) getPosition(index event.Index) int64 {
@@ -88,7 +88,7 @@ func (t *tail) truncateAfter(index event.Index) {
 // releaseOldBatches releases durable batches that are more than retainedBytes behind the commit index.
 func (t *tail) releaseOldBatches(retainedBytes int64) {
 	for t.base.Index < t.durableIndex && t.countBytes(t.base.Index, t.commitIndex) > retainedBytes {
-		t.base, t.basePosition = t.entries[0].batch.Tip(), t.entries[0].endPosition
+		t.base, t.basePosition = t.entries[0].batch.LogPosition(), t.entries[0].endPosition
 		t.entries[0] = tailEntry{}
 		t.entries = t.entries[1:]
 	}

@@ -101,7 +101,7 @@ func (r *Replica) isNameInUse(message *Message) bool {
 	owner := &r.contacts[message.From]
 	return r.isInContact(message.From) && owner.flags.Has(FlagOwner) && owner.nonce != message.Nonce && !message.Flags.Has(FlagOwner) &&
 		(owner.flags.Has(FlagTrusted) || !owner.last.IsBehind(message.Last)) &&
-		(message.Kind == KindAsk || !r.state.Vector[message.From].isBefore(message.Vector[message.From]))
+		(message.Kind == KindIncarnationQuery || !r.state.Vector[message.From].isBefore(message.Vector[message.From]))
 }
 
 func (r *Replica) reportsNameInUse(id VoterID) bool {

@@ -97,7 +97,7 @@ func (r *Replica) rankSuccessors() []VoterID {
 
 func (r *Replica) tickTransfer() {
 	t := &r.leading.transfer
-	if !r.health.IsUnfitToLead {
+	if !r.health.IsIneligible {
 		t.fitAt = r.now
 	}
 	if t.isActive {
@@ -115,7 +115,7 @@ func (r *Replica) tickTransfer() {
 			r.StartTransfer(r.now, NoVoter)
 		}
 	case r.now.Sub(t.fitAt) >= maxLeaderUnfitDuration && r.isMajorityWithSelf(r.canVote):
-		r.addNotice(NoticeUnfitToLead, NoVoter)
+		r.addNotice(NoticeIneligible, NoVoter)
 		r.StartTransfer(r.now, NoVoter)
 	}
 }

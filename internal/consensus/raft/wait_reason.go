@@ -6,8 +6,8 @@ type WaitReason uint8
 // The wait reasons.
 const (
 	WaitReasonNone WaitReason = iota
-	// WaitReasonFounders means that a new cluster waits for all of its voters.
-	WaitReasonFounders
+	// WaitReasonInitialVoters means that a new cluster waits for all of its voters.
+	WaitReasonInitialVoters
 	// WaitReasonNoEstablishedPeer means that this voter lost its state and no peer knows the cluster.
 	WaitReasonNoEstablishedPeer
 	// WaitReasonUnprovenDisk can be removed by the missing voters or by AttestIntact.
@@ -22,8 +22,8 @@ const (
 	WaitReasonNoMajority
 	// WaitReasonRetired can be removed by a restart or by AttestTakeover.
 	WaitReasonRetired
-	// WaitReasonFounderLogs means that the voters of a new cluster were not all restored to the same batch.
-	WaitReasonFounderLogs
+	// WaitReasonInitialVoterLogs means that the voters of a new cluster were not all restored to the same batch.
+	WaitReasonInitialVoterLogs
 	// WaitReasonNameInUse can be removed by stopping the owner of this voter's name, or by AttestTakeover.
 	WaitReasonNameInUse
 	// WaitReasonForeignDirectory means that this voter's directory was restored, and the running cluster did not start from it.
@@ -43,8 +43,8 @@ const (
 	// WaitReasonInterruptedRecovery means that this directory's last recovery is not known to be complete, and may hide a replacement of an earlier release.
 	// The missing voters remove it, and AttestTakeover makes AttestIntact available.
 	WaitReasonInterruptedRecovery
-	// WaitReasonFounderProposals means that all voters of a new cluster have started, but some have stored no proposal, as after a loss of data or during HoldBootstrap.
-	WaitReasonFounderProposals
+	// WaitReasonInitialVoterProposals means that all voters of a new cluster have started, but some have stored no proposal, as after a loss of data or during HoldBootstrap.
+	WaitReasonInitialVoterProposals
 )
 
 // FindWaitReason returns the current wait reason and the voters whose absence causes it.
@@ -118,7 +118,7 @@ func (r *Replica) ListContradictingPeers() (peers []VoterID) {
 func (r *Replica) findBootstrapWaitReason() (waitReason WaitReason, isMissing func(VoterID) bool) {
 	b := &r.bootstrap
 	isEstablished := func(id VoterID) bool { return !b.establishedIDs[id].IsZero() && !r.isForeignTo(b.establishedIDs[id]) }
-	isMissing = func(id VoterID) bool { return b.founders[id].Nonce == 0 && !isEstablished(id) }
+	isMissing = func(id VoterID) bool { return b.initialVoters[id].Nonce == 0 && !isEstablished(id) }
 	hasOtherLog := func(id VoterID) bool { return b.hasOtherLog[id] }
 	lacksProposal := func(id VoterID) bool { return b.proposals[id].IsZero() }
 	isUnsynced := func(id VoterID) bool { return !b.isSynced[id] }
@@ -130,13 +130,13 @@ func (r *Replica) findBootstrapWaitReason() (waitReason WaitReason, isMissing fu
 	case r.state.HasLostData:
 		return WaitReasonNoEstablishedPeer, isMissing
 	case r.countPeers(hasOtherLog) > 0:
-		return WaitReasonFounderLogs, hasOtherLog
+		return WaitReasonInitialVoterLogs, hasOtherLog
 	case b.isHeld && r.countPeers(isMissing) == 0:
 		return WaitReasonNone, isMissing // The driver reports why it holds the bootstrap.
 	case r.countPeers(isMissing) == 0 && r.countPeers(lacksProposal) > 0:
-		return WaitReasonFounderProposals, lacksProposal
+		return WaitReasonInitialVoterProposals, lacksProposal
 	case r.countPeers(isMissing) == 0 && r.countPeers(isUnsynced) > 0:
-		return WaitReasonFounderProposals, isUnsynced
+		return WaitReasonInitialVoterProposals, isUnsynced
 	}
-	return WaitReasonFounders, isMissing
+	return WaitReasonInitialVoters, isMissing
 }

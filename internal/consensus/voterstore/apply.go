@@ -143,7 +143,7 @@ func (s *Store) writeBatches(batches []event.Batch) error {
 	}
 	from := batches[0].Index() + event.Index(storedCount)
 	batches = batches[storedCount:]
-	if from <= s.log.Tip().Index {
+	if from <= s.log.LogPosition().Index {
 		if err := s.beginTruncation(from, batches); err != nil {
 			return fmt.Errorf("truncate the log from index %d: %w", from, err)
 		}
@@ -156,7 +156,7 @@ func (s *Store) writeBatches(batches []event.Batch) error {
 
 // countStoredBatches returns the length of the prefix of batches that the log holds intact.
 func (s *Store) countStoredBatches(batches []event.Batch) (count int, err error) {
-	through := min(batches[len(batches)-1].Index(), s.log.Tip().Index)
+	through := min(batches[len(batches)-1].Index(), s.log.LogPosition().Index)
 	for count < len(batches) && batches[count].Index() <= through {
 		stored, err := s.log.Read(batches[count].Index(), through, comparisonReadBytes)
 		if errors.Is(err, segment.ErrDamaged) {
@@ -177,19 +177,21 @@ func (s *Store) countStoredBatches(batches []event.Batch) (count int, err error)
 // beginTruncation commits to a truncation with one state write, which makes it atomic: from
 // then on the log opens without the batches, whatever is left of them in the files.
 func (s *Store) beginTruncation(from event.Index, replacements []event.Batch) error {
-	kept, err := s.log.FindTip(from - 1)
+	kept, err := s.log.FindLogPosition(from - 1)
 	if err != nil {
 		return err
 	}
 	if err := segment.CheckContinuity(kept, replacements); err != nil {
 		return err
 	}
-	if err := s.relaxMarker(func(relaxed *marker) { relaxed.tipIndex, relaxed.tipChecksum = kept.Index, kept.Checksum }); err != nil {
+	if err := s.relaxMarker(func(relaxed *marker) {
+		relaxed.logPositionIndex, relaxed.logPositionChecksum = kept.Index, kept.Checksum
+	}); err != nil {
 		return err
 	}
 	record := s.state.current
 	record.truncateFrom = from
-	record.logCounterBase += uint64(s.log.Tip().Index-kept.Index) + 1
+	record.logCounterBase += uint64(s.log.LogPosition().Index-kept.Index) + 1
 	return s.state.write(record)
 }
 

@@ -28,7 +28,7 @@ type Checkpoint struct {
 	ClusterID event.ClusterID
 	// SourceName is the voter whose files these are.
 	SourceName string
-	Base       event.Tip
+	Base       event.LogPosition
 	Files      []CheckpointFile
 }
 
@@ -43,7 +43,7 @@ type CheckpointFile struct {
 
 // Encode returns:
 //
-//	version u8 | cluster ID | source name bytes | base tip | file count uvarint | (path bytes, content ID u64, size uvarint)...
+//	version u8 | cluster ID | source name bytes | base log position | file count uvarint | (path bytes, content ID u64, size uvarint)...
 func (c *Checkpoint) Encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{checkpointVersion}}
 	c.ClusterID.Encode(&encoder)
@@ -62,7 +62,7 @@ func (c *Checkpoint) Encode() []byte {
 func DecodeCheckpoint(payload []byte) (Checkpoint, error) {
 	decoder := wire.NewDecoder(payload)
 	decoder.ReadVersion("checkpoint", checkpointVersion)
-	decoded := Checkpoint{ClusterID: event.DecodeClusterID(decoder), SourceName: decoder.ReadString(), Base: event.DecodeTip(decoder)}
+	decoded := Checkpoint{ClusterID: event.DecodeClusterID(decoder), SourceName: decoder.ReadString(), Base: event.DecodeLogPosition(decoder)}
 	for count := decoder.ReadCount(); len(decoded.Files) < count && decoder.Err() == nil; {
 		file := CheckpointFile{Path: decoder.ReadString(), ContentID: decoder.ReadUint64(), Size: int64(decoder.ReadUvarint())}
 		isKnown := file.Path == logstate.CheckpointFileName || filepath.Dir(filepath.Clean(file.Path)) == dedup.DirectoryName
@@ -107,8 +107,8 @@ func (s *Store) addIndexFiles(source *CheckpointSource) error {
 	if err != nil {
 		return err
 	}
-	if index.Tip.EndOffset < source.Base.EndOffset {
-		return fmt.Errorf("the request ID index is being rebuilt, and covers %d of %d events", index.Tip.EndOffset, source.Base.EndOffset)
+	if index.LogPosition.EndOffset < source.Base.EndOffset {
+		return fmt.Errorf("the request ID index is being rebuilt, and covers %d of %d events", index.LogPosition.EndOffset, source.Base.EndOffset)
 	}
 	for _, run := range index.Runs {
 		path := filepath.Join(dedup.DirectoryName, run.Name)

@@ -40,7 +40,7 @@ func TestCheckpointOfManyRunsOpensABoundedNumberOfFiles(t *testing.T) {
 	const runCount = maxOpenCheckpointFiles + 10
 	var batches []event.Batch
 	for range runCount {
-		batches = append(batches, BuildBatch(GetTip(batches), 3, 0, []byte("data")))
+		batches = append(batches, BuildBatch(GetLogPosition(batches), 3, 0, []byte("data")))
 	}
 	_, store := startIndexedVoter(t, batches[:1], 1)
 	disk := &fullFS{FS: store.config.FS}

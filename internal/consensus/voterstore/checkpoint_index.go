@@ -16,12 +16,12 @@ const installedIndexFileName = "installed-index"
 // findCheckpointIndex returns the last batch that the checkpoints of the replicated state and of the request ID index cover, or 0.
 // Both cover only committed batches. A damaged one proves nothing, and neither does one of an earlier term than last, the
 // end of the log: it precedes last, or belongs to a history that a takeover has replaced.
-func findCheckpointIndex(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, last event.Tip) (index event.Index) {
-	if machine, err := logstate.ReadCheckpoint(fileSystem, dataDirectory, clusterID); err == nil && machine.Tip().Term >= last.Term {
-		index = machine.Tip().Index
+func findCheckpointIndex(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, last event.LogPosition) (index event.Index) {
+	if machine, err := logstate.ReadCheckpoint(fileSystem, dataDirectory, clusterID); err == nil && machine.LogPosition().Term >= last.Term {
+		index = machine.LogPosition().Index
 	}
-	if requestIDs, err := dedup.ReadCheckpoint(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName)); err == nil && requestIDs.Tip.Term >= last.Term {
-		index = max(index, requestIDs.Tip.Index)
+	if requestIDs, err := dedup.ReadCheckpoint(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName)); err == nil && requestIDs.LogPosition.Term >= last.Term {
+		index = max(index, requestIDs.LogPosition.Index)
 	}
 	return index
 }
@@ -33,7 +33,7 @@ func (s *Store) recordInstalledIndex(installed Checkpoint) {
 }
 
 // findOwnCheckpointIndex is findCheckpointIndex, but returns 0 for another voter's checkpoint, which does not show that this log had those batches.
-func findOwnCheckpointIndex(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, last event.Tip) event.Index {
+func findOwnCheckpointIndex(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, last event.LogPosition) event.Index {
 	index := findCheckpointIndex(fileSystem, dataDirectory, clusterID, last)
 	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, installedIndexFileName))
 	if err == nil && string(payload) == strconv.FormatUint(uint64(index), 10) {

@@ -15,8 +15,8 @@ func removeLastSegment(t T, host machine) {
 	RequireNoError(t, host.disk.Remove(paths[len(paths)-1]))
 }
 
-func writeStateCheckpoint(t T, host machine, tip event.Tip) {
-	RequireNoError(t, logstate.WriteCheckpoint(host.disk, "/data", event.ClusterID{}, logstate.NewMachine(tip)))
+func writeStateCheckpoint(t T, host machine, logPosition event.LogPosition) {
+	RequireNoError(t, logstate.WriteCheckpoint(host.disk, "/data", event.ClusterID{}, logstate.NewMachine(logPosition)))
 }
 
 func requireDamageCount(t *testing.T, host machine, expectedCount int) {
@@ -29,7 +29,7 @@ func requireDamageCount(t *testing.T, host machine, expectedCount int) {
 func TestLostLastSegmentIsFoundThroughOtherFiles(t *testing.T) {
 	batches := ExtendLog(nil, 1, 30, 0)
 	for name, recordEnd := range map[string]func(machine, *Store){
-		"checkpoint":   func(host machine, _ *Store) { writeStateCheckpoint(t, host, GetTip(batches)) },
+		"checkpoint":   func(host machine, _ *Store) { writeStateCheckpoint(t, host, GetLogPosition(batches)) },
 		"synced index": func(_ machine, store *Store) { RequireNoError(t, store.RecordSyncedIndex()) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -39,7 +39,7 @@ func TestLostLastSegmentIsFoundThroughOtherFiles(t *testing.T) {
 			requireDamageCount(t, host, 0)
 			removeLastSegment(t, host)
 			requireDamageCount(t, host, 1)
-			survivor, err := OpenSurvivor(host.disk, "/data")
+			survivor, err := OpenReadOnlyStore(host.disk, "/data")
 			if err != nil || survivor.SyncedIndex != 30 || survivor.Last.Index >= 30 {
 				t.Errorf("OpenSurvivor returned %+v and %v, expected SyncedIndex 30 beyond Last", survivor.Salvager, err)
 			}
@@ -50,14 +50,14 @@ func TestLostLastSegmentIsFoundThroughOtherFiles(t *testing.T) {
 func TestCheckpointBeyondACompleteLogIsNoDamage(t *testing.T) {
 	batches := ExtendLog(nil, 1, 30, 0)
 	host, store := startVoter(t, batches[:20])
-	writeStateCheckpoint(t, host, GetTip(batches))
+	writeStateCheckpoint(t, host, GetLogPosition(batches))
 	RequireNoError(t, store.RecordSyncedIndex())
 	requireDamageCount(t, host.clone(), 0)
 	host.cloneAfterPowerLoss(1).openStore(t, raft.FreshnessUnknown)
 
 	// The checkpoint is of a history that a later term has replaced.
 	host, _ = startVoter(t, ExtendLog(batches[:10], 2, 1, 0))
-	writeStateCheckpoint(t, host, GetTip(batches))
+	writeStateCheckpoint(t, host, GetLogPosition(batches))
 	requireDamageCount(t, host.clone(), 0)
 }
 
@@ -72,7 +72,7 @@ func TestSingleVoterWithoutItsLastSegmentIsLost(t *testing.T) {
 	}
 	store, _ := openSingleVoter(host)
 	applyVerified(t, store, newState(1), batches)
-	writeStateCheckpoint(t, host, GetTip(batches))
+	writeStateCheckpoint(t, host, GetLogPosition(batches))
 	if _, freshness := openSingleVoter(host.cloneAfterPowerLoss(1)); freshness != raft.FreshnessUnknown {
 		t.Errorf("the freshness of the intact directory is %d", freshness)
 	}
@@ -132,7 +132,7 @@ func TestVerifySeparatesALaggingLogFromAnIncompleteCopy(t *testing.T) {
 			store, _ := host.openStore(t, raft.FreshnessUnknown)
 			applyVerified(t, store, newState(1), batches[:35])
 			applyVerified(t, store, nil, batches[35:36])
-			writeStateCheckpoint(t, host, GetTip(batches))
+			writeStateCheckpoint(t, host, GetLogPosition(batches))
 			RequireNoError(t, store.Close())
 			if test.modify(host); !test.hasSyncedIndex {
 				removeFiles(host, "/data/"+syncedIndexFileName)
@@ -141,7 +141,7 @@ func TestVerifySeparatesALaggingLogFromAnIncompleteCopy(t *testing.T) {
 			if err != nil || len(report.Damage) > 0 != test.isDamaged || report.UnstoredBatchCount == 4 == test.isDamaged {
 				t.Errorf("Verify returned %+v and %v, expected isDamaged to be %t, and otherwise 4 unstored batches", report, err, test.isDamaged)
 			}
-			if survivor, err := OpenSurvivor(host.disk, "/data"); err != nil || survivor.SyncedIndex != 40 {
+			if survivor, err := OpenReadOnlyStore(host.disk, "/data"); err != nil || survivor.SyncedIndex != 40 {
 				t.Errorf("OpenSurvivor returned %+v and %v, expected SyncedIndex 40", survivor, err)
 			}
 		})

@@ -36,7 +36,7 @@ func (s *Store) installCheckpoint(image *raft.DiskImage) (isInstalled bool, err 
 	if checkpoint.Base.Index > image.Committed.Index {
 		// Batches after the base may have committed with this voter's acknowledgement, and stay.
 		// None can have if the log lacks the base, which is committed.
-		hasBase := slices.ContainsFunc(image.Tail, func(batch event.Batch) bool { return batch.Tip() == checkpoint.Base })
+		hasBase := slices.ContainsFunc(image.Tail, func(batch event.Batch) bool { return batch.LogPosition() == checkpoint.Base })
 		if err := s.recordBase(checkpoint.Base, hasBase); err != nil {
 			return false, err
 		}
@@ -71,11 +71,11 @@ func (s *Store) isFileMissing(expected CheckpointFile) bool {
 
 // recordBase moves the start of the log with one state write. Unless keepsBatches, that write
 // also begins the truncation of the whole log.
-func (s *Store) recordBase(base event.Tip, keepsBatches bool) error {
+func (s *Store) recordBase(base event.LogPosition, keepsBatches bool) error {
 	record := s.state.current
 	if record.logBase = base; !keepsBatches {
-		record.truncateFrom, record.logCounterBase = 1, record.logCounterBase+uint64(s.log.Tip().Index)+1
-		if err := s.relaxMarker(func(relaxed *marker) { relaxed.tipIndex, relaxed.tipChecksum = 0, 0 }); err != nil {
+		record.truncateFrom, record.logCounterBase = 1, record.logCounterBase+uint64(s.log.LogPosition().Index)+1
+		if err := s.relaxMarker(func(relaxed *marker) { relaxed.logPositionIndex, relaxed.logPositionChecksum = 0, 0 }); err != nil {
 			return err
 		}
 	}

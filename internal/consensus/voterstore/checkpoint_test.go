@@ -23,7 +23,7 @@ func startIndexedVoter(t *testing.T, batches []event.Batch, indexedCount int) (m
 	}
 	index.SealTable()
 	finishMaintenance(t, index)
-	RequireNoError(t, logstate.WriteCheckpoint(host.disk, "/data", newState(3).ClusterID, logstate.NewMachine(index.Tip())))
+	RequireNoError(t, logstate.WriteCheckpoint(host.disk, "/data", newState(3).ClusterID, logstate.NewMachine(index.LogPosition())))
 	return host, store
 }
 
@@ -103,11 +103,11 @@ func TestCheckpointInstallationIsAtomic(t *testing.T) {
 	RequireNoError(t, peer.RemovePrefix(40))
 	source := openCheckpoint(t, peer)
 	for name, test := range map[string]struct {
-		stored       []event.Batch
-		installedTip event.Tip
+		stored               []event.Batch
+		installedLogPosition event.LogPosition
 	}{
 		"empty": {nil, source.Base}, "behind": {batches[:9], source.Base},
-		"conflicting": {ExtendLog(batches[:9], 2, 40, 50), source.Base}, "ahead": {batches[:50], batches[49].Tip()},
+		"conflicting": {ExtendLog(batches[:9], 2, 40, 50), source.Base}, "ahead": {batches[:50], batches[49].LogPosition()},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host, store := startVoter(t, test.stored)
@@ -118,16 +118,16 @@ func TestCheckpointInstallationIsAtomic(t *testing.T) {
 					t.Errorf("the commit position is %+v, expected %+v", image.Committed, source.Base)
 				}
 			}, func(_ machine, reopened *Store) {
-				tip := reopened.Log().Tip()
-				if reopened.Log().Base().Index == 0 && tip == GetTip(test.stored) {
+				logPosition := reopened.Log().LogPosition()
+				if reopened.Log().Base().Index == 0 && logPosition == GetLogPosition(test.stored) {
 					RequireStored(t, reopened.Log(), test.stored)
 					return
 				}
-				if tip != test.installedTip || reopened.FindIndexedPrefix() != 39 {
-					t.Fatalf("the log ends at %d and the index covers %d", tip.Index, reopened.FindIndexedPrefix())
+				if logPosition != test.installedLogPosition || reopened.FindIndexedPrefix() != 39 {
+					t.Fatalf("the log ends at %d and the index covers %d", logPosition.Index, reopened.FindIndexedPrefix())
 				}
-				applyVerified(t, reopened, nil, []event.Batch{BuildBatch(tip, 4, 0)})
-				applyVerified(t, reopened, nil, batches[tip.Index:])
+				applyVerified(t, reopened, nil, []event.Batch{BuildBatch(logPosition, 4, 0)})
+				applyVerified(t, reopened, nil, batches[logPosition.Index:])
 				RequireStored(t, reopened.Log(), batches[source.Base.Index:])
 			})
 		})
@@ -151,7 +151,7 @@ func TestCopyOntoAFullDiskFreesObsoleteFilesAndSurvivesCrashes(t *testing.T) {
 			index.Discard()
 			finishMaintenance(t, index)
 			index.Close()
-			_, err := store.BeginCheckpointCopy(source.Checkpoint, GetTip(stored).Index)
+			_, err := store.BeginCheckpointCopy(source.Checkpoint, GetLogPosition(stored).Index)
 			RequireNoError(t, err)
 			_, err = copyCheckpoint(t, source, store)
 			RequireNoError(t, errors.Join(err, store.Close()))
@@ -160,25 +160,25 @@ func TestCopyOntoAFullDiskFreesObsoleteFilesAndSurvivesCrashes(t *testing.T) {
 			}
 		}, func(_ machine, reopened *Store) {
 			// The end of the log decides votes, and only the source's removed prefix is known to be archived.
-			base, tip := reopened.Log().Base(), reopened.Log().Tip()
-			if tip.Index < GetTip(stored).Index || base.Index > source.Base.Index {
-				t.Fatalf("the log has the batches after %d through %d", base.Index, tip.Index)
+			base, logPosition := reopened.Log().Base(), reopened.Log().LogPosition()
+			if logPosition.Index < GetLogPosition(stored).Index || base.Index > source.Base.Index {
+				t.Fatalf("the log has the batches after %d through %d", base.Index, logPosition.Index)
 			}
-			if base != tip {
-				RequireStored(t, reopened.Log(), batches[base.Index:tip.Index])
+			if base != logPosition {
+				RequireStored(t, reopened.Log(), batches[base.Index:logPosition.Index])
 			}
 			requireExactIndex(t, reopened, batches)
 		})
 	}
 }
 
-// requireExactIndex checks that the index finds every request ID through its own tip.
+// requireExactIndex checks that the index finds every request ID through its own log position.
 func requireExactIndex(t *testing.T, store *Store, batches []event.Batch) {
 	index := openIndex(t, store)
 	defer index.Close()
 	finishMaintenance(t, index)
 	RequireNoError(t, index.Insert(batches[index.GetNextIndex()-1]))
-	for _, batch := range batches[:index.Tip().Index] {
+	for _, batch := range batches[:index.LogPosition().Index] {
 		for entry := range batch.Directory() {
 			if absentBefore := index.Probe(string(entry.RequestID)); absentBefore > entry.Offset {
 				t.Fatalf("the request ID at offset %d is reported absent before offset %d", entry.Offset, absentBefore)
@@ -227,7 +227,7 @@ func TestCheckpointCopyResumesAndRejectsDamage(t *testing.T) {
 }
 
 func FuzzDecodeCheckpoint(f *testing.F) {
-	f.Add((&Checkpoint{Base: event.Tip{Index: 4}, Files: []CheckpointFile{{Path: "index/manifest", ContentID: 1, Size: 2}}}).Encode())
+	f.Add((&Checkpoint{Base: event.LogPosition{Index: 4}, Files: []CheckpointFile{{Path: "index/manifest", ContentID: 1, Size: 2}}}).Encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if decoded, err := DecodeCheckpoint(payload); err == nil && !bytes.Equal(decoded.Encode(), payload) {
 			t.Fatalf("%x decodes as %+v", payload, decoded)
@@ -236,7 +236,7 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 }
 
 func FuzzDecodeOrigin(f *testing.F) {
-	f.Add(origin{source: event.ClusterID{1}, base: event.Tip{Index: 4}, tip: event.Tip{Index: 5}}.encode())
+	f.Add(origin{source: event.ClusterID{1}, base: event.LogPosition{Index: 4}, logPosition: event.LogPosition{Index: 5}}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if decoded, err := decodeOrigin(payload); err == nil && !bytes.Equal(decoded.encode(), payload) {
 			t.Fatalf("%x decodes as %+v", payload, decoded)

@@ -50,10 +50,10 @@ func generateWrites(random *rand.Rand, current model) (writes []raft.DiskWrite, 
 // matchModel returns the step that the opened store equals.
 func matchModel(t T, store *Store, image raft.DiskImage, steps []model) model {
 	t.Helper()
-	tip := store.Log().Tip()
-	i := slices.IndexFunc(steps, func(step model) bool { return step.state == image.State && GetTip(step.log) == tip })
+	logPosition := store.Log().LogPosition()
+	i := slices.IndexFunc(steps, func(step model) bool { return step.state == image.State && GetLogPosition(step.log) == logPosition })
 	if i < 0 {
-		t.Fatalf("term %d with tip %+v is no prefix of the writes", image.State.Term, tip)
+		t.Fatalf("term %d with tip %+v is no prefix of the writes", image.State.Term, logPosition)
 	}
 	log := steps[i].log
 	RequireStored(t, store.Log(), log)
@@ -61,7 +61,7 @@ func matchModel(t T, store *Store, image raft.DiskImage, steps []model) model {
 	for _, batch := range log {
 		commitIndex = max(commitIndex, batch.CommitIndex())
 	}
-	if image.Committed != GetTip(log[:commitIndex]) || !AreEqual(image.Tail, log[commitIndex:]) || len(store.ListDamage()) > 0 {
+	if image.Committed != GetLogPosition(log[:commitIndex]) || !AreEqual(image.Tail, log[commitIndex:]) || len(store.ListDamage()) > 0 {
 		t.Fatalf("committed tip is %+v with %d tail batches and damage %v, expected index %d", image.Committed, len(image.Tail), store.ListDamage(), commitIndex)
 	}
 	return steps[i]

@@ -31,19 +31,19 @@ func hashState(state *raft.HardState) uint64 {
 
 // describeDisk returns the highest marker that the disk covers.
 func (s *Store) describeDisk() marker {
-	state, tip := &s.state.current, s.log.Tip()
+	state, logPosition := &s.state.current, s.log.LogPosition()
 	identity, stateHash := s.hashIdentity(&state.hardState), hashState(&state.hardState)
 	return marker{
-		stateHash:         stateHash,
-		nextStateHash:     stateHash,
-		clusterHash:       xxh3.Hash(state.hardState.ClusterID[:]),
-		incarnationNumber: state.hardState.Vector[s.voterIndex].Number,
-		identity:          identity,
-		nextIdentity:      identity,
-		stateCounter:      state.stateCounter,
-		logCounter:        state.logCounterBase + uint64(tip.Index),
-		tipIndex:          tip.Index,
-		tipChecksum:       tip.Checksum,
+		stateHash:           stateHash,
+		nextStateHash:       stateHash,
+		clusterHash:         xxh3.Hash(state.hardState.ClusterID[:]),
+		incarnationNumber:   state.hardState.Vector[s.voterIndex].Number,
+		identity:            identity,
+		nextIdentity:        identity,
+		stateCounter:        state.stateCounter,
+		logCounter:          state.logCounterBase + uint64(logPosition.Index),
+		logPositionIndex:    logPosition.Index,
+		logPositionChecksum: logPosition.Checksum,
 	}
 }
 
@@ -66,11 +66,11 @@ func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bo
 		return raft.FreshnessUnknown, err
 	}
 	// A record from before the last state write may precede a completed recovery, so a marker overrules it as it overrules damage.
-	recovery.HasLostBatches = recovery.HasLostBatches || s.log.Tip().Index < earlierIndex
-	isShortened := s.log.Tip().Index < syncedIndex
+	recovery.HasLostBatches = recovery.HasLostBatches || s.log.LogPosition().Index < earlierIndex
+	isShortened := s.log.LogPosition().Index < syncedIndex
 	s.hasLostBatches = recovery.HasLostBatches || isShortened
 	// Apply writes the state before the first batch, so a log without it has lost it, or was restored.
-	if isStateUnreadable || isShortened || s.state.current.stateCounter == 0 && s.log.Tip() != s.origin.tip {
+	if isStateUnreadable || isShortened || s.state.current.stateCounter == 0 && s.log.LogPosition() != s.origin.logPosition {
 		return raft.FreshnessLost, nil
 	}
 	if !s.marker.isValid {
@@ -82,9 +82,9 @@ func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bo
 	// Batches lost beyond the marker do not matter: they were never acknowledged, or an earlier
 	// process reported their loss and completed its recovery.
 	isCovered, err := s.isMarkerCovered(s.marker.current)
-	// A disk with later state has copied batches on another host, which may have replaced the marker's tip.
+	// A disk with later state has copied batches on another host, which may have replaced the marker's log position.
 	if err == nil && !isCovered && !recovery.HasMissingSegment && s.describeDisk().identity == s.marker.current.identity &&
-		s.state.current.stateCounter > s.marker.current.stateCounter && s.mayHaveReplacedMarkedTip() {
+		s.state.current.stateCounter > s.marker.current.stateCounter && s.mayHaveReplacedMarkedLogPosition() {
 		return s.assessOutdatedMarker(recovery), nil
 	}
 	if err != nil || !isCovered || recovery.HasMissingSegment {
@@ -99,17 +99,17 @@ func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bo
 	return raft.FreshnessProven, s.discardLostBatches()
 }
 
-// mayHaveReplacedMarkedTip reports whether the log was truncated since the marker, or starts after its tip.
+// mayHaveReplacedMarkedLogPosition reports whether the log was truncated since the marker, or starts after its log position.
 // A higher stateCounter alone shows neither, because the removal of a prefix raises it too.
-func (s *Store) mayHaveReplacedMarkedTip() bool {
+func (s *Store) mayHaveReplacedMarkedLogPosition() bool {
 	stored := &s.marker.current
-	return s.state.current.logCounterBase > stored.logCounter-uint64(stored.tipIndex) || s.log.Base().Index > stored.tipIndex
+	return s.state.current.logCounterBase > stored.logCounter-uint64(stored.logPositionIndex) || s.log.Base().Index > stored.logPositionIndex
 }
 
-// assessOutdatedMarker treats the disk as one without a marker. A log that ends before the marker's tip
+// assessOutdatedMarker treats the disk as one without a marker. A log that ends before the marker's log position
 // has Recovery.HasLostBatches for that reason alone.
 func (s *Store) assessOutdatedMarker(recovery *segment.Recovery) raft.Freshness {
-	if recovery.HasLostBatches && s.log.Tip().Index >= s.marker.current.tipIndex {
+	if recovery.HasLostBatches && s.log.LogPosition().Index >= s.marker.current.logPositionIndex {
 		return raft.FreshnessLost
 	}
 	return raft.FreshnessUnknown
@@ -136,19 +136,19 @@ func (s *Store) discardLostBatches() error {
 //  2. The voter truncates, and acknowledges index 95 of term 3.
 //  3. The image is restored.
 //
-// It also compares the tip's checksum, which exposes an old log beside current state files.
+// It also compares the log position's checksum, which exposes an old log beside current state files.
 func (s *Store) isMarkerCovered(required marker) (bool, error) {
 	disk := s.describeDisk()
 	hasIdentity := disk.identity == required.identity || disk.identity == required.nextIdentity && disk.stateCounter > required.stateCounter
-	if !hasIdentity || disk.stateCounter < required.stateCounter || disk.logCounter < required.logCounter || disk.tipIndex < required.tipIndex {
+	if !hasIdentity || disk.stateCounter < required.stateCounter || disk.logCounter < required.logCounter || disk.logPositionIndex < required.logPositionIndex {
 		return false, nil
 	}
-	if required.tipIndex == 0 {
+	if required.logPositionIndex == 0 {
 		return true, nil
 	}
-	tip, err := s.log.FindTip(required.tipIndex)
+	logPosition, err := s.log.FindLogPosition(required.logPositionIndex)
 	if errors.Is(err, segment.ErrDamaged) || errors.Is(err, segment.ErrNotStored) {
 		return false, nil
 	}
-	return tip.Checksum == required.tipChecksum, err
+	return logPosition.Checksum == required.logPositionChecksum, err
 }

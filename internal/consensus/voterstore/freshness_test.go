@@ -89,7 +89,7 @@ func TestCommittedDamageIsListedAndRepaired(t *testing.T) {
 	host, _ := startVoter(t, batches)
 	DamageBatch(t, host.disk, testLogDirectory, batches[18])
 	store, image := host.clone().openStore(t, raft.FreshnessProven)
-	if image.Committed != batches[18].Tip() || !slices.Equal(store.ListDamage(), []segment.Range{{First: 19, Last: 19}}) {
+	if image.Committed != batches[18].LogPosition() || !slices.Equal(store.ListDamage(), []segment.Range{{First: 19, Last: 19}}) {
 		t.Fatalf("committed tip is %+v and damage is %v", image.Committed, store.ListDamage())
 	}
 	RequireNoError(t, store.Repair(batches[18:19]))

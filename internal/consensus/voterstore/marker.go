@@ -36,14 +36,14 @@ type marker struct {
 	// stateHash and nextStateHash do the same for the whole raft.HardState. They are 0 in a marker of release v0.1.0.
 	stateHash, nextStateHash uint64
 	stateCounter, logCounter uint64
-	tipIndex                 event.Index
-	tipChecksum              event.Checksum
+	logPositionIndex         event.Index
+	logPositionChecksum      event.Checksum
 }
 
 // encode returns the contents of the marker file, which is one frame of vfs.EncodeChecksummed:
 //
 //	version u8 | boot hash u64 | identity u64 | next identity u64 |
-//	state counter u64 | log counter u64 | tip index u64 | tip checksum u64 |
+//	state counter u64 | log counter u64 | log position index u64 | log position checksum u64 |
 //	directory hash u64 | cluster hash u64 | incarnation number u64 | state hash u64 | next state hash u64
 //
 // With isSplit, the last line is in a second frame, after the XXH3 of the first payload. Release v0.1.0 reads and overwrites
@@ -51,7 +51,7 @@ type marker struct {
 func (m *marker) encode(isSplit bool) []byte {
 	encoder := wire.Encoder{Buffer: make([]byte, 0, 104)}
 	encoder.PutUint8(markerVersion)
-	for _, value := range []uint64{m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.tipIndex), uint64(m.tipChecksum)} {
+	for _, value := range []uint64{m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.logPositionIndex), uint64(m.logPositionChecksum)} {
 		encoder.PutUint64(value)
 	}
 	if m.directoryHash == 0 {
@@ -78,13 +78,13 @@ func decodeMarker(contents []byte) (marker, error) {
 	decoder := wire.NewDecoder(payload)
 	decoder.ReadVersion("marker", markerVersion)
 	decoded := marker{
-		bootHash:     decoder.ReadUint64(),
-		identity:     decoder.ReadUint64(),
-		nextIdentity: decoder.ReadUint64(),
-		stateCounter: decoder.ReadUint64(),
-		logCounter:   decoder.ReadUint64(),
-		tipIndex:     event.Index(decoder.ReadUint64()),
-		tipChecksum:  event.Checksum(decoder.ReadUint64()),
+		bootHash:            decoder.ReadUint64(),
+		identity:            decoder.ReadUint64(),
+		nextIdentity:        decoder.ReadUint64(),
+		stateCounter:        decoder.ReadUint64(),
+		logCounter:          decoder.ReadUint64(),
+		logPositionIndex:    event.Index(decoder.ReadUint64()),
+		logPositionChecksum: event.Checksum(decoder.ReadUint64()),
 	}
 	if decoder.Err() == nil && decoder.Len() == 0 {
 		second, err := vfs.DecodeChecksummed(contents[len(payload)+frameOverheadBytes:])

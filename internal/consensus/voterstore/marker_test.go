@@ -37,7 +37,7 @@ func TestMarkerIsCompatibleWithEarlierReleases(t *testing.T) {
 		expected marker
 	}{
 		{"none", nil, current},
-		{"v0.1.0", encodeReleasedMarker(1, 2, 3, 40, 5, 6, 7), marker{bootHash: 1, identity: 2, nextIdentity: 3, stateCounter: 40, logCounter: 5, tipIndex: 6, tipChecksum: 7}},
+		{"v0.1.0", encodeReleasedMarker(1, 2, 3, 40, 5, 6, 7), marker{bootHash: 1, identity: 2, nextIdentity: 3, stateCounter: 40, logCounter: 5, logPositionIndex: 6, logPositionChecksum: 7}},
 		{"v0.2.0", encodeReleasedMarker(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 110, 120), marker{1, 8, 9, 10, 2, 3, 110, 120, 4, 5, 6, 7}},
 	} {
 		overwritten := slices.Concat(test.written, current.encode(true)[len(test.written):])

@@ -13,13 +13,15 @@ func (s *Store) readIndexCheckpoint() dedup.Checkpoint {
 }
 
 // FindIndexedPrefix returns the last batch that the durable request ID index will not read again.
-func (s *Store) FindIndexedPrefix() event.Index { return max(s.readIndexCheckpoint().Tip.Index, 1) - 1 }
+func (s *Store) FindIndexedPrefix() event.Index {
+	return max(s.readIndexCheckpoint().LogPosition.Index, 1) - 1
+}
 
 // MeasureIndexBytes returns the size of the durable request ID index, or 0 if it ends before the first segment.
 func (s *Store) MeasureIndexBytes() (byteCount int64) {
 	base := s.log.Base()
 	index := s.readIndexCheckpoint()
-	if index.Tip.EndOffset < base.EndOffset {
+	if index.LogPosition.EndOffset < base.EndOffset {
 		return 0
 	}
 	for _, run := range index.Runs {
@@ -49,7 +51,7 @@ func (s *Store) FindRemovablePrefix(limit event.Index) event.Index {
 
 // measureSealedBytesAfter returns the nominal size of the sealed segments whose batches all follow index.
 func (s *Store) measureSealedBytesAfter(index event.Index) int64 {
-	bases := slices.DeleteFunc(slices.Clone(s.log.ListSegmentBases()), func(base event.Tip) bool { return base.Index < index })
+	bases := slices.DeleteFunc(slices.Clone(s.log.ListSegmentBases()), func(base event.LogPosition) bool { return base.Index < index })
 	return int64(max(len(bases)-1, 0)) * s.config.SegmentBytes
 }
 

@@ -33,7 +33,7 @@ func TestLowDiskSpaceRemovesUnindexedSegments(t *testing.T) {
 			RequireNoError(t, err)
 			host.disk.SetCapacity(capacityBytes - freeBytes + test.freeSegmentCount*store.GetSegmentBytes())
 
-			limit := min(90, batches[len(batches)-1].Tip().Index)
+			limit := min(90, batches[len(batches)-1].LogPosition().Index)
 			RequireNoError(t, store.RemovePrefix(limit))
 			base := store.Log().Base().Index
 			if base > limit || (base >= 40) != test.isRemoved {

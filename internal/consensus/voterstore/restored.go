@@ -28,18 +28,18 @@ type origin struct {
 	source event.ClusterID
 	// sibling is raft.DiskImage.RestoreSibling.
 	sibling event.ClusterID
-	// The restored log is the batches after base, through tip.
-	base, tip event.Tip
+	// The restored log is the batches after base, through log position.
+	base, logPosition event.LogPosition
 }
 
 // encode returns the payload of a checksummed file:
 //
-//	version u8 | source cluster ID | base tip | tip | sibling cluster ID, in version 2
+//	version u8 | source cluster ID | base log position | log position | sibling cluster ID, in version 2
 func (o origin) encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{originVersion}}
 	o.source.Encode(&encoder)
 	o.base.Encode(&encoder)
-	o.tip.Encode(&encoder)
+	o.logPosition.Encode(&encoder)
 	if !o.sibling.IsZero() {
 		encoder.Buffer[0] = siblingOriginVersion
 		o.sibling.Encode(&encoder)
@@ -53,7 +53,7 @@ func decodeOrigin(payload []byte) (origin, error) {
 	if version != originVersion {
 		decoder.CheckVersion("restore record", uint32(version), siblingOriginVersion)
 	}
-	decoded := origin{source: event.DecodeClusterID(decoder), base: event.DecodeTip(decoder), tip: event.DecodeTip(decoder)}
+	decoded := origin{source: event.DecodeClusterID(decoder), base: event.DecodeLogPosition(decoder), logPosition: event.DecodeLogPosition(decoder)}
 	if version == siblingOriginVersion {
 		if decoded.sibling = event.DecodeClusterID(decoder); decoded.sibling.IsZero() {
 			decoder.Failf("the sibling cluster ID is zero")
@@ -95,7 +95,7 @@ type RestoredLog struct {
 }
 
 // CreateRestoredLog starts a log after base. segmentBytes and salt are as in segment.LogConfig.
-func CreateRestoredLog(fileSystem vfs.FS, dataDirectory string, base event.Tip, segmentBytes int64, salt uint64) (*RestoredLog, error) {
+func CreateRestoredLog(fileSystem vfs.FS, dataDirectory string, base event.LogPosition, segmentBytes int64, salt uint64) (*RestoredLog, error) {
 	log, _, err := segment.OpenLog(segment.LogConfig{
 		FS: fileSystem, Directory: filepath.Join(dataDirectory, LogDirectoryName), SegmentBytes: segmentBytes, Salt: salt, Base: base,
 	})
@@ -111,7 +111,7 @@ func (r *RestoredLog) Append(batches []event.Batch) error { return r.log.Append(
 // Finish marks the directory as restored from cluster source. It already has the request ID index
 // and the replicated state. sibling is raft.DiskImage.RestoreSibling.
 func (r *RestoredLog) Finish(source, sibling event.ClusterID) error {
-	restored := origin{source: source, sibling: sibling, base: r.log.Base(), tip: r.log.Tip()}
+	restored := origin{source: source, sibling: sibling, base: r.log.Base(), logPosition: r.log.LogPosition()}
 	if err := vfs.WriteChecksummedFile(r.fileSystem, filepath.Join(r.dataDirectory, OriginFileName), restored.encode()); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ const (
 // RetainedSegments is hard links to the segments that a checkpoint has replaced. They hold the
 // batches after index After, through index Through, of which the last may never have committed.
 type RetainedSegments struct {
-	// Directory has the layout of a data directory without state files, so OpenSurvivor reads it.
+	// Directory has the layout of a data directory without state files, so OpenReadOnlyStore reads it.
 	Directory      string
 	After, Through event.Index
 }
@@ -100,7 +100,7 @@ func (r RetainedSegments) verifySegments() ([]segment.Damage, error) {
 
 // ReadBatches returns a non-empty prefix of the batches after index after, through index through.
 func (r RetainedSegments) ReadBatches(_ context.Context, after, through event.Index) (batches []event.Batch, _ error) {
-	log, err := segment.NewSalvager(vfs.OS, filepath.Join(r.Directory, LogDirectoryName), event.Tip{Index: after}, min(through, r.Through)+1)
+	log, err := segment.NewSalvager(vfs.OS, filepath.Join(r.Directory, LogDirectoryName), event.LogPosition{Index: after}, min(through, r.Through)+1)
 	if err != nil {
 		return nil, err
 	}

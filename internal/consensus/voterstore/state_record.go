@@ -20,8 +20,8 @@ type stateRecord struct {
 	// truncateFrom, unless 0, is the first index of a truncation that may be incomplete.
 	// Nothing is appended until it is 0 again.
 	truncateFrom event.Index
-	// logBase is the committed tip through which the log needs no batch, or zero.
-	logBase   event.Tip
+	// logBase is the committed log position through which the log needs no batch, or zero.
+	logBase   event.LogPosition
 	hardState raft.HardState
 	// verifiedIdentity is Store.hashIdentity of the last state in which this voter was verified, or 0. It is not part of the payload; see encodeStateFile.
 	verifiedIdentity uint64
@@ -30,7 +30,7 @@ type stateRecord struct {
 // encode returns the payload of a state file, which vfs.EncodeChecksummed frames:
 //
 //	version u8 | name bytes | voter count uvarint | voter names bytes... |
-//	state counter uvarint | log counter base uvarint | truncate from uvarint | log base tip | raft.HardState
+//	state counter uvarint | log counter base uvarint | truncate from uvarint | log base log position | raft.HardState
 func (r *stateRecord) encode() []byte {
 	var encoder wire.Encoder
 	encoder.PutUint8(stateVersion)
@@ -57,7 +57,7 @@ func decodeStateRecord(payload []byte) (stateRecord, error) {
 	record.stateCounter = decoder.ReadUvarint()
 	record.logCounterBase = decoder.ReadUvarint()
 	record.truncateFrom = event.Index(decoder.ReadUvarint())
-	record.logBase = event.DecodeTip(decoder)
+	record.logBase = event.DecodeLogPosition(decoder)
 	record.hardState = raft.DecodeHardState(decoder)
 	return record, decoder.Finish()
 }

@@ -137,7 +137,7 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 		Directory:    filepath.Join(s.config.DataDirectory, LogDirectoryName),
 		SegmentBytes: s.config.SegmentBytes,
 		Salt:         xxh3.HashString(s.config.BootID + s.config.Name),
-		DurableIndex: s.marker.current.tipIndex,
+		DurableIndex: s.marker.current.logPositionIndex,
 		Base:         s.state.current.logBase,
 		TruncateFrom: s.state.current.truncateFrom,
 	})
@@ -148,7 +148,7 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 		return raft.DiskImage{}, err
 	}
 	freshness, err := s.assessFreshness(&recovery, isStateUnreadable)
-	// A read error can end. A recorded loss cannot, and the next write would remove the batches after the tip.
+	// A read error can end. A recorded loss cannot, and the next write would remove the batches after the log position.
 	if err == nil && s.log.HasReadError() && (freshness == raft.FreshnessLost || freshness == raft.FreshnessUnknown && recovery.HasLostBatches) {
 		if freshness = raft.FreshnessLost; s.config.CanRecoverFromPeers == nil || !s.config.CanRecoverFromPeers(s.state.current.hardState.ClusterID) {
 			err = fmt.Errorf("read the log in %s: %w; unreadable blocks may hold acknowledged batches, and no majority of other voters is serving, so %s",

@@ -116,7 +116,7 @@ func TestRestartOnTheRealFileSystem(t *testing.T) {
 	store, image, err := Open(config)
 	RequireNoError(t, err)
 	defer store.Close()
-	if image.Freshness != raft.FreshnessProven || image.State != *newState(1) || image.Committed != batches[24].Tip() || !AreEqual(image.Tail, batches[25:]) {
+	if image.Freshness != raft.FreshnessProven || image.State != *newState(1) || image.Committed != batches[24].LogPosition() || !AreEqual(image.Tail, batches[25:]) {
 		t.Fatalf("image is %+v", image)
 	}
 	RequireStored(t, store.Log(), batches)

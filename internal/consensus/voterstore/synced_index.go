@@ -61,7 +61,7 @@ func (s *Store) loadSyncedIndex() (event.Index, error) {
 	}
 	// Only a single voter has every committed batch on its own disk. It also has no peer that would reveal their loss.
 	if len(s.config.VoterNames) == 1 {
-		index = max(index, findCheckpointIndex(s.config.FS, s.config.DataDirectory, s.state.current.hardState.ClusterID, s.log.Tip()))
+		index = max(index, findCheckpointIndex(s.config.FS, s.config.DataDirectory, s.state.current.hardState.ClusterID, s.log.LogPosition()))
 	}
 	return index, nil
 }
@@ -97,7 +97,7 @@ func readSyncedIndexRecord(fileSystem vfs.FS, dataDirectory string) (syncedIndex
 // Calls must not overlap each other or Close. Only recordLastSegment waits for its write, and an error leaves the store usable.
 func (s *Store) RecordSyncedIndex() error {
 	s.writeMutex.Lock()
-	record := s.state.current.describeSyncedIndex(s.log.Tip().Index)
+	record := s.state.current.describeSyncedIndex(s.log.LogPosition().Index)
 	// While batches are lost, the stored record may be the only evidence of that.
 	isSkipped := s.failure != nil || s.hasLostBatches
 	// Holding both mutexes keeps this record from overwriting a later one.
@@ -120,7 +120,7 @@ func (s *Store) recordLastSegment() {
 	s.state.syncedIndexTrigger = trigger
 	s.state.syncedIndexMutex.Lock()
 	defer s.state.syncedIndexMutex.Unlock()
-	_ = s.writeSyncedIndex(s.state.current.describeSyncedIndex(s.log.Tip().Index)) // The batches are durable. RecordSyncedIndex repeats the write, and reports its error.
+	_ = s.writeSyncedIndex(s.state.current.describeSyncedIndex(s.log.LogPosition().Index)) // The batches are durable. RecordSyncedIndex repeats the write, and reports its error.
 }
 
 func (s *Store) writeSyncedIndex(record syncedIndexRecord) error {

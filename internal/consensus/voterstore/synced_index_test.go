@@ -59,7 +59,7 @@ func TestLostLastSegmentIsFoundDirectlyAfterApply(t *testing.T) {
 		copied := host.cloneAfterPowerLoss(1)
 		removeLastSegment(t, copied)
 		requireDamageCount(t, copied, 1)
-		survivor, err := OpenSurvivor(copied.disk, "/data")
+		survivor, err := OpenReadOnlyStore(copied.disk, "/data")
 		if err != nil || survivor.SyncedIndex <= survivor.Last.Index {
 			t.Fatalf("OpenSurvivor returned %+v and %v, expected a SyncedIndex beyond Last", survivor.Salvager, err)
 		}
@@ -93,7 +93,7 @@ func TestTruncatedLogPassesVerification(t *testing.T) {
 	host, store := startVoter(t, old)
 	RequireNoError(t, store.RecordSyncedIndex())
 	host.disk.SetFaultHook(func(vfs.Operation, string) error {
-		survivor, err := OpenSurvivor(host.clone().disk, "/data")
+		survivor, err := OpenReadOnlyStore(host.clone().disk, "/data")
 		if err != nil || survivor.SyncedIndex > survivor.Last.Index {
 			t.Errorf("OpenSurvivor returned %+v and %v, expected no SyncedIndex beyond Last", survivor.Salvager, err)
 		}

@@ -52,10 +52,10 @@ func Verify(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	case slices.ContainsFunc(names, func(name string) bool { return name == LogDirectoryName || slices.Contains(stateFileNames[:], name) }):
 		return verifyVoter(fileSystem, dataDirectory)
 	case slices.Contains(names, segment.CacheDirectoryName):
-		segments, err := segment.Verify(fileSystem, filepath.Join(dataDirectory, segment.CacheDirectoryName), event.Tip{}, 0)
+		segments, err := segment.Verify(fileSystem, filepath.Join(dataDirectory, segment.CacheDirectoryName), event.LogPosition{}, 0)
 		return newReport(service.RoleFollower, &segments), err
 	}
-	segments, err := segment.Verify(fileSystem, dataDirectory, event.Tip{}, 0)
+	segments, err := segment.Verify(fileSystem, dataDirectory, event.LogPosition{}, 0)
 	if err == nil && !segments.IsCache {
 		err = fmt.Errorf("%s holds neither a voter's log nor a follower's cache; name the directory that was given to --data-dir", dataDirectory)
 	}
@@ -67,8 +67,8 @@ func newReport(role service.Role, segments *segment.Report) Report {
 		Role:         role,
 		SegmentCount: segments.SegmentCount,
 		TotalBytes:   segments.TotalBytes,
-		LastIndex:    segments.Tip.Index,
-		EndOffset:    segments.Tip.EndOffset,
+		LastIndex:    segments.LogPosition.Index,
+		EndOffset:    segments.LogPosition.EndOffset,
 		HasTornTail:  segments.HasTornTail,
 		Damage:       append([]segment.Damage{}, segments.Damage...),
 	}
@@ -101,8 +101,8 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	if err != nil && state.stateCounter > 0 {
 		addDamage(logDirectory, "the log directory is missing")
 	}
-	if isNewlyRestored && segments.ClusterID.IsZero() && segments.Tip != restored.tip {
-		addDamage(logDirectory, fmt.Sprintf("the log ends at batch %d, and was restored through batch %d", segments.Tip.Index, restored.tip.Index))
+	if isNewlyRestored && segments.ClusterID.IsZero() && segments.LogPosition != restored.logPosition {
+		addDamage(logDirectory, fmt.Sprintf("the log ends at batch %d, and was restored through batch %d", segments.LogPosition.Index, restored.logPosition.Index))
 	}
 	clusterID := cmp.Or(state.hardState.ClusterID, segments.ClusterID)
 	expectedIndex, err := readSyncedIndex(fileSystem, dataDirectory, &state)
@@ -112,19 +112,19 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	// The next start replaces the checkpoints with the staged ones, of which some files may have moved already.
 	_, err = vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, stagingDirectoryName, completeName))
 	isInstalling := err == nil
-	if !isNewlyRestored && (expectedIndex == 0 || expectedIndex != segments.Tip.Index) {
+	if !isNewlyRestored && (expectedIndex == 0 || expectedIndex != segments.LogPosition.Index) {
 		// One of several voters can checkpoint committed batches that it has not stored. The synced index, if any, covers the start of each segment.
 		hasWholeLog := len(state.voterNames) > 1 && (segments.HasOpenSegment || expectedIndex > 0 && !segments.MayLackEnd)
-		if expectedIndex = max(expectedIndex, restored.tip.Index); !isInstalling && !hasWholeLog {
-			expectedIndex = max(expectedIndex, findOwnCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.Tip))
+		if expectedIndex = max(expectedIndex, restored.logPosition.Index); !isInstalling && !hasWholeLog {
+			expectedIndex = max(expectedIndex, findOwnCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.LogPosition))
 		}
 		if segments.LacksNextSegment {
-			expectedIndex = max(expectedIndex, segments.Tip.Index+1)
+			expectedIndex = max(expectedIndex, segments.LogPosition.Index+1)
 		}
 	}
-	if expectedIndex > segments.Tip.Index {
+	if expectedIndex > segments.LogPosition.Index {
 		segments.Damage = append(segments.Damage, segment.Damage{
-			File: logDirectory, Range: segment.Range{First: segments.Tip.Index + 1, Last: expectedIndex},
+			File: logDirectory, Range: segment.Range{First: segments.LogPosition.Index + 1, Last: expectedIndex},
 			Detail: "the log ends before batches that other files of this directory record; it is an incomplete copy, or its voter stopped before it had stored them",
 		})
 	}
@@ -158,25 +158,25 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	}
 	report := newReport(service.RoleVoter, &segments)
 	report.Name = state.name
-	if index := findCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.Tip); index > segments.Tip.Index && len(report.Damage) == 0 {
-		report.UnstoredBatchCount = uint64(index - segments.Tip.Index)
+	if index := findCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.LogPosition); index > segments.LogPosition.Index && len(report.Damage) == 0 {
+		report.UnstoredBatchCount = uint64(index - segments.LogPosition.Index)
 	}
 	return report, nil
 }
 
 // verifyPrefixCoverage reports the checkpoints that do not cover the removed prefix of the log, which ends at base.
 // A missing one fails no checksum.
-func verifyPrefixCoverage(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, base event.Tip, addDamage func(path, detail string)) {
+func verifyPrefixCoverage(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, base event.LogPosition, addDamage func(path, detail string)) {
 	// To make room for the copy of a checkpoint, a voter deletes its index, and segments that its own checkpoints do not cover.
 	if _, err := vfs.ReadFile(fileSystem, filepath.Join(dataDirectory, stagingDirectoryName, incompleteName)); err == nil {
 		return
 	}
 	detail := fmt.Sprintf("it is missing or ends before offset %d, where the log starts; the voter rebuilds it", base.EndOffset)
-	if machine, err := logstate.ReadCheckpoint(fileSystem, dataDirectory, clusterID); err == nil && machine.Tip().Index < base.Index {
+	if machine, err := logstate.ReadCheckpoint(fileSystem, dataDirectory, clusterID); err == nil && machine.LogPosition().Index < base.Index {
 		addDamage(filepath.Join(dataDirectory, logstate.CheckpointFileName), detail)
 	}
 	indexDirectory := filepath.Join(dataDirectory, dedup.DirectoryName)
-	if requestIDs, err := dedup.ReadCheckpoint(fileSystem, indexDirectory); err == nil && requestIDs.Tip.EndOffset < base.EndOffset {
+	if requestIDs, err := dedup.ReadCheckpoint(fileSystem, indexDirectory); err == nil && requestIDs.LogPosition.EndOffset < base.EndOffset {
 		addDamage(indexDirectory, detail)
 	}
 }

@@ -25,7 +25,7 @@ func TestVerifyNamesDamageAndWritesNothing(t *testing.T) {
 		return nil
 	})
 	report, err := Verify(host.disk, "/data")
-	if err != nil || len(report.Damage) > 0 || report.HasTornTail || report.Name != "b" || report.EndOffset != GetTip(batches).EndOffset {
+	if err != nil || len(report.Damage) > 0 || report.HasTornTail || report.Name != "b" || report.EndOffset != GetLogPosition(batches).EndOffset {
 		t.Fatalf("Verify returned %+v and %v", report, err)
 	}
 	path := DamageBatch(t, host.disk, testLogDirectory, batches[11])

@@ -41,7 +41,7 @@ func TestNewerBatchIsNotATornWrite(t *testing.T) {
 	for position := range 4 {
 		host, log := newMachine(), ExtendLog(nil, 1, 2, 0)
 		log[1][position] = 9
-		log[1] = event.DetachedBatch(log[1]).AttachTo(log[0].Tip())
+		log[1] = event.DetachedBatch(log[1]).AttachTo(log[0].LogPosition())
 		store, _, err := Open(host.getConfig())
 		RequireNoError(t, err)
 		RequireNoError(t, errors.Join(store.log.Append(log[:1]), store.log.Append(log[1:]), store.Close()))

@@ -106,9 +106,9 @@ func (m *Monitor) ClearLeader() {
 	m.leader, m.kernel = "", kernelView{}
 }
 
-// ObserveAccusation records that gossip accuses the member called name. An accused leader is
-// probed at once; the accusation itself is no evidence.
-func (m *Monitor) ObserveAccusation(now clock.Instant, name string) {
+// ObserveSuspicionReport records that gossip accuses the member called name. An accused leader is
+// probed at once; the suspicion report itself is no evidence.
+func (m *Monitor) ObserveSuspicionReport(now clock.Instant, name string) {
 	if name == m.leader && m.kernel.probeCount == 0 && m.kernel.exitState == "" {
 		m.checkAt = min(m.checkAt, now)
 	}

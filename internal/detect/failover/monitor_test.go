@@ -105,7 +105,7 @@ func (h *harness) requireSuspicion(reason Reason, kernel KernelState, silence ti
 func TestHealthyLeaderIsProbedOnlyWhenAccused(t *testing.T) {
 	h := newHarness(t)
 	for expectedCount, accused := range []string{"b", "a"} {
-		h.ObserveAccusation(h.now, accused)
+		h.ObserveSuspicionReport(h.now, accused)
 		h.advanceTime(0)
 		h.followLeader(1, "a")
 		if h.probeCount != expectedCount {
@@ -144,7 +144,7 @@ func TestUnreachablePortIsNoEvidenceWhileHeartbeatsArrive(t *testing.T) {
 	for range 100 {
 		h.ObserveHeartbeat(h.now, 2, "b", false)
 		h.ObserveRefusal(h.now)
-		h.ObserveAccusation(h.now, "b")
+		h.ObserveSuspicionReport(h.now, "b")
 		h.advanceTime(raft.HeartbeatInterval)
 	}
 	h.requireNoSuspicion()

@@ -27,7 +27,7 @@ func (w *throttledWarning) logIfDue(logger *slog.Logger, message string, attribu
 // that level only on its accusers, so that a slow member does not fill every member's log.
 func (s *Service) logChange(ctx context.Context, changed service.Member) {
 	level := slog.LevelDebug
-	if changed.State == service.Dead || slices.ContainsFunc(changed.Accusations, func(a service.Accusation) bool { return a.Accuser == s.config.Name }) {
+	if changed.State == service.Dead || slices.ContainsFunc(changed.Accusations, func(a service.SuspicionReport) bool { return a.Accuser == s.config.Name }) {
 		level = slog.LevelInfo
 	}
 	if s.config.Logger.Enabled(ctx, level) {

@@ -195,9 +195,9 @@ func TestRefusedRedialsDeclareDeath(t *testing.T) {
 	killed.config.Socket.Close()         // No leave is announced.
 	killed.stop()
 	waitUntilListed(t, members[:4], killed, service.Dead)
-	accusations := members[0].findMember(killed.config.Name).Accusations
-	if !slices.ContainsFunc(accusations, func(a service.Accusation) bool { return a.Reason == "connection refused" }) {
-		t.Errorf("accusations are %v, expected refused connections", accusations)
+	suspicionReports := members[0].findMember(killed.config.Name).Accusations
+	if !slices.ContainsFunc(suspicionReports, func(a service.SuspicionReport) bool { return a.Reason == "connection refused" }) {
+		t.Errorf("accusations are %v, expected refused connections", suspicionReports)
 	}
 }
 

@@ -134,7 +134,7 @@ func TestOtherProcessOnThePortMeansAnExitedProcess(t *testing.T) {
 func TestResetAndAcknowledgingKernelMeanAPause(t *testing.T) {
 	f := newFixture(t)
 	receiveValue(t, f.leaderConns).Abort()
-	f.applyInput(func(now clock.Instant) { f.monitor.ObserveAccusation(now, "a") })
+	f.applyInput(func(now clock.Instant) { f.monitor.ObserveSuspicionReport(now, "a") })
 	f.stopHeartbeats()
 	f.requireSuspicion(t, failover.ReasonPauseExceeded, failover.KernelAcknowledging, failover.PauseTimeout)
 }

@@ -26,7 +26,7 @@ type model struct {
 
 type modelGateway struct {
 	*Gateway
-	verdict Verdict
+	verdict HealthStatus
 	// echoAt is when the echo of verdict.Latest arrives, or clock.Never.
 	echoAt clock.Instant
 }

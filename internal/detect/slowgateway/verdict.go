@@ -7,8 +7,8 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 )
 
-// Verdict is a gateway's own record of the leaders' probes. The zero value is not slow.
-type Verdict struct {
+// HealthStatus is a gateway's own record of the leaders' probes. The zero value is not slow.
+type HealthStatus struct {
 	// Latest is the last probe of a leader.
 	Latest Probe
 	// evidence describes the probe that began the verdict, which lasts until end.
@@ -17,7 +17,7 @@ type Verdict struct {
 }
 
 // ObserveProbe records a probe of the current leader.
-func (v *Verdict) ObserveProbe(now clock.Instant, probe Probe) {
+func (v *HealthStatus) ObserveProbe(now clock.Instant, probe Probe) {
 	if v.Latest = probe; !probe.IsSlow {
 		return
 	}
@@ -29,7 +29,7 @@ func (v *Verdict) ObserveProbe(now clock.Instant, probe Probe) {
 }
 
 // GetEvidence returns "" unless the gateway is slow. It is constant while a verdict lasts.
-func (v *Verdict) GetEvidence(now clock.Instant) string {
+func (v *HealthStatus) GetEvidence(now clock.Instant) string {
 	if now >= v.end {
 		return ""
 	}

@@ -10,18 +10,18 @@ import (
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 )
 
-// standing describes one voter. Each field is the worst value that a majority of all voters have
+// quorumMetrics describes one voter. Each field is the worst value that a majority of all voters have
 // measured on their paths to it. That is also the best value with which it can reach a majority.
-type standing struct {
+type quorumMetrics struct {
 	delay, timeout, pauseDuration time.Duration
 	lossRatio                     float64
 }
 
 // getDelayLimit returns the delay above which another voter is measurably slower. Jitter raises it.
-func (s standing) getDelayLimit() time.Duration { return s.delay + s.timeout }
+func (s quorumMetrics) getDelayLimit() time.Duration { return s.delay + s.timeout }
 
-// getStanding counts a voter without a recent report as having measured unreported.
-func (p *Policy) getStanding(id raft.VoterID, unreported Link) standing {
+// getQuorumMetrics counts a voter without a recent report as having measured unreported.
+func (p *Policy) getQuorumMetrics(id raft.VoterID, unreported Link) quorumMetrics {
 	var linkArray [raft.MaxVoters]Link
 	links := linkArray[:0]
 	for observer := range raft.VoterID(p.voterCount) {
@@ -37,7 +37,7 @@ func (p *Policy) getStanding(id raft.VoterID, unreported Link) standing {
 		}
 		links = append(links, link)
 	}
-	return standing{
+	return quorumMetrics{
 		delay:         getMajorityValue(links, func(link Link) time.Duration { return link.Delay }),
 		timeout:       getMajorityValue(links, func(link Link) time.Duration { return link.Timeout }),
 		pauseDuration: getMajorityValue(links, func(link Link) time.Duration { return link.PauseDuration }),
@@ -68,7 +68,7 @@ type Comparison struct {
 	// Cause is empty if it is not measurably slower.
 	Cause             service.SlowCause
 	Slow, Alternative raft.VoterID
-	slow, alternative standing
+	slow, alternative quorumMetrics
 }
 
 // compareVoters gives slow the benefit of every missing report, and alternative none.
@@ -76,8 +76,8 @@ func (p *Policy) compareVoters(slow, alternative raft.VoterID) Comparison {
 	if slow == alternative || !p.hasReport(alternative) {
 		return Comparison{}
 	}
-	own := p.getStanding(slow, Link{})
-	other := p.getStanding(alternative, Link{Delay: maxDuration, PauseDuration: maxDuration, LossRatio: 1})
+	own := p.getQuorumMetrics(slow, Link{})
+	other := p.getQuorumMetrics(alternative, Link{Delay: maxDuration, PauseDuration: maxDuration, LossRatio: 1})
 	comparison := Comparison{Slow: slow, Alternative: alternative, slow: own, alternative: other}
 	hasMorePauses := own.pauseDuration >= max(minPauseDuration, pauseFactor*other.pauseDuration)
 	isOwnLeadership := slow == p.self && p.leading != nil
@@ -138,7 +138,7 @@ func (c PacketCounts) getMaxLossRatio() float64 {
 
 // Describe returns the evidence for operators. names is indexed by raft.VoterID.
 func (c Comparison) Describe(names []string) service.SlowVoter {
-	convert := func(s standing) service.VoterMeasurement {
+	convert := func(s quorumMetrics) service.VoterMeasurement {
 		return service.VoterMeasurement{
 			RoundTripMilliseconds: float64(s.delay.Microseconds()) / 1000, LossRatio: s.lossRatio, PausedMilliseconds: s.pauseDuration.Milliseconds(),
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 )
 
-// noTrialResult is the trialDelay before the result.
-const noTrialResult = 2 * maxDuration
+// noLoadTestResult is the loadTestDelay before the result.
+const noLoadTestResult = 2 * maxDuration
 
 // leading is the state of one term's leader.
 type leading struct {
@@ -24,13 +24,13 @@ type leading struct {
 	// ownPauses are from the leader's own clock.
 	ownPauses series
 
-	// requested is the comparison before the trial that began at requestedAt. Its Cause is empty without one.
-	requested   Comparison
-	requestedAt clock.Instant
-	trialDelay  time.Duration
-	// maxTrialDelays has each voter's delay limit at the first trial since eligibleSince. Later, the
+	// requested is the comparison before the load test that began at requestedAt. Its Cause is empty without one.
+	requested     Comparison
+	requestedAt   clock.Instant
+	loadTestDelay time.Duration
+	// maxLoadTestDelays has each voter's delay limit at the first load test since eligibleSince. Later, the
 	// bursts of forwarders on small links can raise those limits above the delay of a full link.
-	maxTrialDelays []time.Duration
+	maxLoadTestDelays []time.Duration
 	// attemptCounts is indexed by the candidate's raft.VoterID.
 	attemptCounts [raft.MaxVoters]int
 	retryAt       clock.Instant
@@ -87,48 +87,48 @@ func (p *Policy) Decide(canSucceed func(raft.VoterID) bool) Comparison {
 		return Comparison{}
 	}
 	if l.eligibleSince == clock.Never {
-		l.eligibleSince, l.initialCommittedBytes, l.maxTrialDelays = p.now, p.load.committedBytes, nil
+		l.eligibleSince, l.initialCommittedBytes, l.maxLoadTestDelays = p.now, p.load.committedBytes, nil
 	}
 	switch {
 	case p.now < l.retryAt:
 	case current.Cause == service.SlowPauses:
-		// A process that did not run was not delayed by its load, so no trial is needed.
+		// A process that did not run was not delayed by its load, so no load test is needed.
 		l.finishAttempt(p.now, current.Alternative)
 		return current
 	case l.requested.Cause != "":
-		return p.checkTrial(canSucceed)
-	case p.now.Sub(l.eligibleSince) >= trialStartDelay:
-		p.requestTrial(current)
+		return p.checkLoadTest(canSucceed)
+	case p.now.Sub(l.eligibleSince) >= loadTestStartDelay:
+		p.requestLoadTest(current)
 	}
 	return Comparison{}
 }
 
-func (p *Policy) requestTrial(comparison Comparison) {
+func (p *Policy) requestLoadTest(comparison Comparison) {
 	l := p.leading
-	l.requested, l.requestedAt, l.trialDelay = comparison, p.now, noTrialResult
-	for id := len(l.maxTrialDelays); id < p.voterCount; id++ {
-		l.maxTrialDelays = append(l.maxTrialDelays, p.getStanding(raft.VoterID(id), Link{Delay: maxDuration}).getDelayLimit())
+	l.requested, l.requestedAt, l.loadTestDelay = comparison, p.now, noLoadTestResult
+	for id := len(l.maxLoadTestDelays); id < p.voterCount; id++ {
+		l.maxLoadTestDelays = append(l.maxLoadTestDelays, p.getQuorumMetrics(raft.VoterID(id), Link{Delay: maxDuration}).getDelayLimit())
 	}
 	// The rate from before the leader became slow would be too low if a rise of the load is the cause.
 	bytesPerSecond := float64(p.load.committedBytes-l.initialCommittedBytes) / p.now.Sub(l.eligibleSince).Seconds()
 	request := p.newUrgentProbe(comparison.Alternative)
-	request.TrialID, request.TrialBytesPerSecond = uint64(p.now), 1+uint64(trialLoadFactor*bytesPerSecond)
+	request.LoadTestID, request.LoadTestBytesPerSecond = uint64(p.now), 1+uint64(loadTestLoadFactor*bytesPerSecond)
 	p.probes = append(p.probes, request)
 }
 
-// checkTrial holds the candidate under load to the limit that the leader exceeded.
-func (p *Policy) checkTrial(canSucceed func(raft.VoterID) bool) Comparison {
+// checkLoadTest holds the candidate under load to the limit that the leader exceeded.
+func (p *Policy) checkLoadTest(canSucceed func(raft.VoterID) bool) Comparison {
 	l := p.leading
 	requested, candidate := l.requested, l.requested.Alternative
-	isReady := l.trialDelay != noTrialResult && canSucceed(candidate) && p.now.Sub(l.eligibleSince) >= minSlowDuration
-	if !isReady && p.now.Sub(l.requestedAt) < trialTimeout {
+	isReady := l.loadTestDelay != noLoadTestResult && canSucceed(candidate) && p.now.Sub(l.eligibleSince) >= minSlowDuration
+	if !isReady && p.now.Sub(l.requestedAt) < loadTestTimeout {
 		return Comparison{}
 	}
 	l.finishAttempt(p.now, candidate)
 	ownLossRatio, maxLossRatio := l.latest.slow.lossRatio, p.sumPackets(requested).getMaxLossRatio()
 	isAsLossy := lossFactor*maxLossRatio > ownLossRatio &&
 		(requested.Cause == service.SlowPacketLoss || min(ownLossRatio, maxLossRatio) >= minLossRatio)
-	if !isReady || l.trialDelay > min(requested.alternative.getDelayLimit(), l.maxTrialDelays[candidate]) || isAsLossy {
+	if !isReady || l.loadTestDelay > min(requested.alternative.getDelayLimit(), l.maxLoadTestDelays[candidate]) || isAsLossy {
 		return Comparison{}
 	}
 	return requested
@@ -142,7 +142,7 @@ const (
 	WaitReasonNone WaitReason = iota
 	WaitReasonHoldDown
 	WaitReasonCPUBound
-	// WaitReasonNoSuccessor means that the trials or the transfers have failed.
+	// WaitReasonNoSuccessor means that the load tests or the transfers have failed.
 	WaitReasonNoSuccessor
 )
 

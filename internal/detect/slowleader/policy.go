@@ -2,7 +2,7 @@
 //
 // All voters probe each other and exchange what they measure, so each has the same table of paths.
 // The leader transfers if a majority measures it as slower than another voter, that lasts, its own
-// load does not explain it, and the other voter stays fast in a trial of that load. A transfer starts a
+// load does not explain it, and the other voter stays fast in a load test of that load. A transfer starts a
 // hold-down, which all voters learn. See journal/slow-leader.md.
 //
 // A Policy does no I/O, starts no goroutine and reads no clock. Package node drives it.
@@ -28,9 +28,9 @@ type Policy struct {
 	resumedAt clock.Instant
 	peers     [raft.MaxVoters]peer
 	// links is this voter's own report.
-	links [raft.MaxVoters]Link
-	load  load
-	trial trial
+	links    [raft.MaxVoters]Link
+	load     load
+	loadTest loadTest
 	// leading is nil unless this voter serves as the leader.
 	leading *leading
 
@@ -59,7 +59,7 @@ func (p *Policy) Tick(now clock.Instant, usage CPUUsage) (hasReported bool) {
 	p.advanceTime(now)
 	p.load.recordTick(now.Sub(p.tickedAt), usage)
 	p.tickedAt = now
-	paddingBytes := p.tickTrial()
+	paddingBytes := p.tickLoadTest()
 	if hasReported = now >= p.probeAt; hasReported {
 		p.probeAt = now.Add(ProbeInterval - raft.TickInterval/2)
 		for _, id := range p.peerIDs {
@@ -67,7 +67,7 @@ func (p *Policy) Tick(now clock.Instant, usage CPUUsage) (hasReported bool) {
 		}
 	}
 	for _, id := range p.peerIDs {
-		if isPadded := paddingBytes > 0 && id != p.trial.leader; hasReported || isPadded {
+		if isPadded := paddingBytes > 0 && id != p.loadTest.leader; hasReported || isPadded {
 			probe := p.newProbe(id)
 			if probe.Echo = p.peers[id].takeEcho(now); isPadded {
 				probe.PaddingBytes = paddingBytes
@@ -104,10 +104,10 @@ func (p *Policy) Step(now clock.Instant, probe *Probe) {
 		p.holdDownTerm, p.holdDownEndsAt = probe.HoldDownTerm, now.Add(min(probe.HoldDown, HoldDownDuration))
 	}
 	if probe.IsUrgent {
-		if probe.TrialBytesPerSecond > 0 {
-			p.startTrial(probe)
-		} else if p.leading != nil && probe.TrialID == uint64(p.leading.requestedAt) {
-			p.leading.trialDelay = probe.TrialDelay
+		if probe.LoadTestBytesPerSecond > 0 {
+			p.startLoadTest(probe)
+		} else if p.leading != nil && probe.LoadTestID == uint64(p.leading.requestedAt) {
+			p.leading.loadTestDelay = probe.LoadTestDelay
 		}
 		return
 	}

@@ -102,7 +102,7 @@ func TestJitterOfTheOtherVotersRaisesTheDelayLimit(t *testing.T) {
 	}
 }
 
-func TestCandidateThatFailsItsTrialIsPassedOver(t *testing.T) {
+func TestCandidateThatFailsItsLoadTestIsPassedOver(t *testing.T) {
 	for _, healthy := range []raft.VoterID{2, 4, raft.NoVoter} {
 		h := newHarness(5, func(probe *Probe) time.Duration {
 			if probe.PaddingBytes > 0 && probe.From != healthy {
@@ -165,7 +165,7 @@ func TestHoldDownReachesEveryVoterAndEnds(t *testing.T) {
 
 func FuzzDecodeProbe(f *testing.F) {
 	var encoder wire.Encoder
-	seed := Probe{IsUrgent: true, SentAt: 1, Echo: clock.Never, HoldDownTerm: 2, HoldDown: time.Minute, TrialID: 3, TrialBytesPerSecond: 4, TrialDelay: time.Millisecond}
+	seed := Probe{IsUrgent: true, SentAt: 1, Echo: clock.Never, HoldDownTerm: 2, HoldDown: time.Minute, LoadTestID: 3, LoadTestBytesPerSecond: 4, LoadTestDelay: time.Millisecond}
 	seed.Links[1] = Link{Delay: time.Second, Timeout: 2 * time.Second, PauseDuration: 3 * time.Second, Packets: PacketCounts{8, 2}, LossRatio: 0.25}
 	seed.Encode(&encoder)
 	seed.PaddingBytes = 2

@@ -28,11 +28,11 @@ type Probe struct {
 	// HoldDown is the rest of the hold-down that the transfer at the end of HoldDownTerm began.
 	HoldDownTerm event.Term
 	HoldDown     time.Duration
-	// An urgent probe with TrialBytesPerSecond requests trial TrialID. One with only TrialID is its
-	// result: TrialDelay is the round trip to a majority at its end.
-	TrialID             uint64
-	TrialBytesPerSecond uint64
-	TrialDelay          time.Duration
+	// An urgent probe with LoadTestBytesPerSecond requests load test LoadTestID. One with only LoadTestID is its
+	// result: LoadTestDelay is the round trip to a majority at its end.
+	LoadTestID             uint64
+	LoadTestBytesPerSecond uint64
+	LoadTestDelay          time.Duration
 	// PaddingBytes is how many bytes without meaning the driver adds.
 	PaddingBytes int
 }
@@ -60,7 +60,7 @@ func (c PacketCounts) getLossRatio() float64 {
 	return min(1, float64(c.LostCount)/float64(max(1, c.SentCount)))
 }
 
-// Encode writes the fields from IsUrgent to TrialDelay in declaration order. Instants are u64 nanoseconds,
+// Encode writes the fields from IsUrgent to LoadTestDelay in declaration order. Instants are u64 nanoseconds,
 // and other numbers are varints: durations in microseconds, and LossRatio in millionths. The padding follows.
 func (p *Probe) Encode(encoder *wire.Encoder) {
 	putDuration := func(duration time.Duration) { encoder.PutUvarint(uint64(duration.Microseconds())) }
@@ -77,9 +77,9 @@ func (p *Probe) Encode(encoder *wire.Encoder) {
 	}
 	encoder.PutUvarint(uint64(p.HoldDownTerm))
 	putDuration(p.HoldDown)
-	encoder.PutUvarint(p.TrialID)
-	encoder.PutUvarint(p.TrialBytesPerSecond)
-	putDuration(p.TrialDelay)
+	encoder.PutUvarint(p.LoadTestID)
+	encoder.PutUvarint(p.LoadTestBytesPerSecond)
+	putDuration(p.LoadTestDelay)
 }
 
 // DecodeProbe reads what Encode wrote, and the padding. It limits each duration to maxDuration.
@@ -97,7 +97,7 @@ func DecodeProbe(payload []byte) (probe Probe, err error) {
 		}
 	}
 	probe.HoldDownTerm, probe.HoldDown = event.Term(decoder.ReadUvarint()), readDuration()
-	probe.TrialID, probe.TrialBytesPerSecond, probe.TrialDelay = decoder.ReadUvarint(), decoder.ReadUvarint(), readDuration()
+	probe.LoadTestID, probe.LoadTestBytesPerSecond, probe.LoadTestDelay = decoder.ReadUvarint(), decoder.ReadUvarint(), readDuration()
 	probe.PaddingBytes = decoder.Len()
 	return probe, decoder.Err()
 }

@@ -61,8 +61,8 @@ const (
 const (
 	// minSlowDuration precedes a transfer. It outlasts the effect of one pause: delayWindow, and the backlog.
 	minSlowDuration = 1500 * time.Millisecond
-	// A trial starts after trialStartDelay, so that its result has arrived by then.
-	trialStartDelay = 750 * time.Millisecond
+	// A load test starts after loadTestStartDelay, so that its result has arrived by then.
+	loadTestStartDelay = 750 * time.Millisecond
 	// maxEvidenceGap outlasts a retransmission timeout, during which a congested leader gets no reports.
 	maxEvidenceGap = 300 * time.Millisecond
 	// A pause of minIsolatedPause restarts minSlowDuration. Such pauses count by their total instead.
@@ -71,16 +71,16 @@ const (
 	pauseEvidenceLifetime = 10 * time.Second
 	// minReportedDuration exceeds the time that a transfer takes if nothing prevents it.
 	minReportedDuration = 3 * time.Second
-	// trialTimeout includes the waits of the request and the result in saturated queues.
-	trialTimeout = trialDuration + time.Second
-	// trialDuration is how long a successor carries the padding.
-	trialDuration = 500 * time.Millisecond
-	// trialResultWindow is the end of a trial, when a queue is longest.
-	trialResultWindow = 200 * time.Millisecond
-	// trialLoadFactor multiplies the bytes that the leader commits. It also covers the replies to
-	// gateways, so a link as large as a saturated leader's fails the trial.
-	trialLoadFactor = 1.5
+	// loadTestTimeout includes the waits of the request and the result in saturated queues.
+	loadTestTimeout = loadTestDuration + time.Second
+	// loadTestDuration is how long a successor carries the padding.
+	loadTestDuration = 500 * time.Millisecond
+	// loadTestResultWindow is the end of a load test, when a queue is longest.
+	loadTestResultWindow = 200 * time.Millisecond
+	// loadTestLoadFactor multiplies the bytes that the leader commits. It also covers the replies to
+	// gateways, so a link as large as a saturated leader's fails the load test.
+	loadTestLoadFactor = 1.5
 )
 
-// retryBackoff separates the attempts of one leader. A trial costs bandwidth, and a transfer that fails pauses appends.
+// retryBackoff separates the attempts of one leader. A load test costs bandwidth, and a transfer that fails pauses appends.
 var retryBackoff = backoff.Policy{Min: time.Second, Max: time.Minute}

@@ -17,7 +17,7 @@ func measureProbeDelay(t *testing.T, maxJitter time.Duration) time.Duration {
 	w.silenceProcess(target)
 	w.runFor(maxJitter + time.Millisecond)
 	observer := w.byAddress[target.observers[0].Address]
-	// Other members' accusations would start a probe too.
+	// Other members' suspicion reports would start a probe too.
 	w.isCut = func(_, to *process) bool { return to == observer }
 	w.mayListDead = func(_, _ *process) bool { return true }
 	observer.probes = nil
@@ -45,10 +45,10 @@ func measureSampleDuration(t *testing.T, maxJitter time.Duration) time.Duration 
 	observer := slices.MaxFunc(w.processes, func(a, b *process) int { return len(a.subjects) - len(b.subjects) })
 	w.isCut = func(_, to *process) bool { return to == observer }
 	w.mayListDead = func(_, _ *process) bool { return true }
-	w.runUntil("a sample is taken", 5*time.Second, func() bool { return observer.census.stage == stageSample })
-	start := observer.census.startedAt
-	w.runUntil("a census runs", 2*time.Second, func() bool { return observer.census.stage == stageCensus })
-	return observer.census.startedAt.Sub(start)
+	w.runUntil("a sample is taken", 5*time.Second, func() bool { return observer.fullProbe.stage == stageSample })
+	start := observer.fullProbe.startedAt
+	w.runUntil("a census runs", 2*time.Second, func() bool { return observer.fullProbe.stage == stageFullProbe })
+	return observer.fullProbe.startedAt.Sub(start)
 }
 
 func TestPhiDecidesHowLongASampleIsAwaited(t *testing.T) {

@@ -83,7 +83,7 @@ func TestLargestSignedRecordsFitAPacket(t *testing.T) {
 	profile := Profile{Name: name, Role: service.RoleVoter, Address: strings.Repeat("a", maxAddressBytes), HTTPURL: strings.Repeat("u", maxHTTPURLBytes)}
 	sender := signRecord(roleSigner(service.RoleVoter), record{Profile: profile, incarnation: math.MaxUint64})
 	accused := sender
-	accused.age, accused.accusations = purgeAge, slices.Repeat([]accusation{{accuser: name}}, maxAccusations)
+	accused.age, accused.suspicionReports = purgeAge, slices.Repeat([]suspicionReport{{accuser: name}}, maxSuspicionReports)
 	if length := len((&packet{sequence: math.MaxUint64, target: name, sender: sender, records: []record{accused}}).encode()); length > MaxPacketBytes {
 		t.Errorf("the packet has %d bytes and the limit is %d", length, MaxPacketBytes)
 	}

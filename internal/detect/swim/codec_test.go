@@ -32,7 +32,7 @@ func newLargestPacket() packet {
 	accused := sender
 	accused.state, accused.age = stateDead, purgeAge
 	for _, letter := range []string{"x", "y", "z"} {
-		accused.addAccusation(accusation{accuser: strings.Repeat(letter, maxNameBytes), reason: reasonHeartbeatsStopped})
+		accused.addSuspicionReport(suspicionReport{accuser: strings.Repeat(letter, maxNameBytes), reason: reasonHeartbeatsStopped})
 	}
 	return packet{kind: kindIndirectPing, sequence: math.MaxUint64, digest: 7, target: sender.Name, sender: sender, records: []record{accused}}
 }

@@ -123,7 +123,7 @@ func TestShortTimeSliceInEachThreeSecondsPreventsADeathVerdict(t *testing.T) {
 	}
 }
 
-func TestAckThatCrossesAnAccusationPostponesTheVerdict(t *testing.T) {
+func TestAckThatCrossesAnSuspicionReportPostponesTheVerdict(t *testing.T) {
 	t.Parallel()
 	w := newCluster(t, 20)
 	target := w.processes[10]
@@ -133,7 +133,7 @@ func TestAckThatCrossesAnAccusationPostponesTheVerdict(t *testing.T) {
 			w.scheduleInput(p, 500*time.Millisecond, func() { p.accuseMember(s.member, reasonHeartbeatsStopped) })
 		}
 	}
-	// The target answers the pings at the instant of the accusations, and never receives those.
+	// The target answers the pings at the instant of the suspicion reports, and never receives those.
 	w.pauseProcess(target, 500*time.Millisecond)
 	w.runFor(500 * time.Millisecond)
 	w.pauseProcess(target, time.Hour)

@@ -49,8 +49,8 @@ func decodeExchangeRequest(payload []byte) (exchangeRequest, error) {
 // compareDigest pulls from sender at its second consecutive mismatch, because the first is
 // usually gossip in transit. A sender that has just joined may bring a whole partition with it.
 func (n *Node) compareDigest(sender *member, digest uint64, hasJoined bool) {
-	// Views differ throughout a census, and its verdicts make them equal.
-	isDelayed := n.now < min(n.churnEnd, n.nextExchange.Add(churnExchangeDelay)) || n.census.stage == stageCensus
+	// Views differ throughout a full probe, and its verdicts make them equal.
+	isDelayed := n.now < min(n.churnEnd, n.nextExchange.Add(churnExchangeDelay)) || n.fullProbe.stage == stageFullProbe
 	if digest != n.digest && (sender.hasDigestMismatch && !isDelayed || hasJoined) {
 		n.pullState(sender)
 	}

@@ -111,7 +111,7 @@ func (n *Node) attachRecentRecords(heartbeat packet) packet {
 	}
 	builder := n.newPacketBuilder(heartbeat)
 	for _, m := range slices.Backward(n.queue.recent) {
-		if !m.awaitsRefusal() { // See handleAccusation.
+		if !m.awaitsRefusal() { // See handleSuspicionReport.
 			builder.addRecord(m.exportRecord(n.now))
 		}
 	}

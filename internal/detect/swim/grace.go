@@ -9,7 +9,7 @@ import (
 )
 
 // A starved member sends a heartbeat at the start of each time slice, but may not read as far as
-// the accusation in its socket, so it cannot refute. The kind of its heartbeat therefore states
+// the suspicion report in its socket, so it cannot refute. The kind of its heartbeat therefore states
 // that it lags. Its observers then grant a grace period and forward it to the accusers, most of
 // which receive no heartbeats. No suspicion ends in a verdict during a grace period.
 //
@@ -70,7 +70,7 @@ func (n *Node) renewGrace(s *subject, heartbeatKind packetKind) {
 }
 
 // registerAccuser sends the current and later grace periods of target to accuser, if this node
-// observes target. The record is no substitute, because it names only maxAccusations accusers.
+// observes target. The record is no substitute, because it names only maxSuspicionReports accusers.
 func (n *Node) registerAccuser(target, accuser *member) {
 	if s := n.findSubject(target.Name); s != nil && accuser != nil {
 		s.accusers = appendDistinct(s.accusers, accuser)

@@ -1,7 +1,7 @@
 package swim
 
 // localHealth is Lifeguard's estimate of whether this node, rather than its peers, is at fault.
-// A probe that no relay answers and a refuted accusation raise the penalty; a successful probe
+// A probe that no relay answers and a refuted suspicion report raise the penalty; a successful probe
 // lowers it.
 type localHealth struct {
 	penalty int

@@ -46,12 +46,12 @@ func (n *Node) describeMember(m *member, now clock.Instant) service.Member {
 	if s := n.findSubject(m.Name); s != nil {
 		described.Phi = new(s.getPhi(now))
 	}
-	if m.listedState == stateAlive && n.isSuspectedByCensus(m) {
+	if m.listedState == stateAlive && n.isSuspectedByFullProbe(m) {
 		described.State = service.Suspect
-		described.Accusations = []service.Accusation{{Accuser: n.self.Name, Reason: reasonNames[reasonProbeFailed]}}
+		described.Accusations = []service.SuspicionReport{{Accuser: n.self.Name, Reason: reasonNames[reasonProbeFailed]}}
 	} else if m.listedState != stateAlive {
-		for _, a := range m.accusations {
-			described.Accusations = append(described.Accusations, service.Accusation{Accuser: a.accuser, Reason: reasonNames[a.reason]})
+		for _, a := range m.suspicionReports {
+			described.Accusations = append(described.Accusations, service.SuspicionReport{Accuser: a.accuser, Reason: reasonNames[a.reason]})
 		}
 	}
 	return described

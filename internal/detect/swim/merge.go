@@ -45,13 +45,13 @@ func (n *Node) mergeRecord(r record, origin source) *member {
 	case order < 0:
 		return nil
 	case order == 0:
-		hasNewAccusation := m.state == stateSuspect && m.mergeAccusations(r.accusations)
-		if hasNewAccusation {
+		hasNewSuspicionReport := m.state == stateSuspect && m.mergeSuspicionReports(r.suspicionReports)
+		if hasNewSuspicionReport {
 			r = m.record
 		}
 		// Only accusers act on confirmations, and they get them directly. Forwarding each one
 		// would flood the cluster up to three times for one suspicion.
-		isForwarded := hasNewAccusation && (origin == sourceLocal || r.awaitsRefusal())
+		isForwarded := hasNewSuspicionReport && (origin == sourceLocal || r.awaitsRefusal())
 		// A state exchange may deliver a verdict just before the gossip that proves it.
 		endsVerification := m.listedState != m.state && n.isProven(&r, origin)
 		if !isForwarded && !endsVerification {
@@ -72,12 +72,12 @@ func (n *Node) isProven(verdict *record, origin source) bool {
 
 // hasDecisiveRefusals accepts one refusal in a cluster of two, which has only one observer.
 func (n *Node) hasDecisiveRefusals(r *record) bool {
-	return r.countAccusations(reasonConnectionRefused) >= min(decisiveRefusals, max(1, len(n.livePeers.members)))
+	return r.countSuspicionReports(reasonConnectionRefused) >= min(decisiveRefusals, max(1, len(n.livePeers.members)))
 }
 
-func (r *record) mergeAccusations(accusations []accusation) (hasChanged bool) {
-	for _, a := range accusations {
-		hasChanged = r.addAccusation(a) || hasChanged
+func (r *record) mergeSuspicionReports(suspicionReports []suspicionReport) (hasChanged bool) {
+	for _, a := range suspicionReports {
+		hasChanged = r.addSuspicionReport(a) || hasChanged
 	}
 	return hasChanged
 }

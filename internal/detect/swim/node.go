@@ -10,8 +10,8 @@
 //  4. Gossip spreads the verdict (gossip.go), and each member lists it once its own pings have
 //     failed too (verification.go).
 //
-// Two observers' refused connections replace all four steps, and so does a census after a mass
-// failure (census.go). State exchanges repair what gossip misses (exchange.go), and keep a member
+// Two observers' refused connections replace all four steps, and so does a full probe after a mass
+// failure (full probe.go). State exchanges repair what gossip misses (exchange.go), and keep a member
 // without UDP alive (tcp_fallback.go). Reports name the members that are alive but impaired
 // (report.go, self_check.go).
 //
@@ -100,7 +100,7 @@ type Node struct {
 	health     localHealth
 	selfCheck  selfCheck
 	roundTrips phi.Model
-	census     census
+	fullProbe  fullProbe
 	conflict   nameConflict
 	observers  []*member
 	subjects   []*subject
@@ -173,7 +173,7 @@ func (n *Node) discardSilence() {
 	// The pause may have begun after the driver found the socket empty.
 	n.hasBacklog = true
 	n.probes, n.lastPauseEnd = nil, n.now
-	n.census.discardSilence()
+	n.fullProbe.discardSilence()
 	if n.remainingRecoveryRounds > 0 {
 		n.remainingRecoveryRounds = recoveryRounds
 	}
@@ -214,7 +214,7 @@ func (n *Node) runTick() {
 
 func (n *Node) needsRound() bool {
 	return n.areRingsStale || n.conflict.holder != nil || n.queue.hasUnsent || n.reports.hasNews ||
-		n.census.stage != stageIdle || n.remainingRecoveryRounds > 0 ||
+		n.fullProbe.stage != stageIdle || n.remainingRecoveryRounds > 0 ||
 		len(n.probes)+len(n.relays)+len(n.suspicions)+len(n.verifications) > 0
 }
 
@@ -223,7 +223,7 @@ func (n *Node) runRound() {
 	n.advanceProbes()
 	n.advanceRelays()
 	n.advanceSuspicions()
-	n.advanceCensus()
+	n.advanceFullProbe()
 	n.advanceRecovery()
 	n.advanceVerifications()
 	n.advanceConflict()
@@ -254,7 +254,7 @@ func (n *Node) multicastPacket(receivers []*member, p packet) {
 	}
 }
 
-// sendToMember attaches any accusation of receiver, so that its answer already carries the
+// sendToMember attaches any suspicion report of receiver, so that its answer already carries the
 // refutation. This is Lifeguard's buddy system.
 func (n *Node) sendToMember(receiver *member, p packet) {
 	if receiver.state != stateAlive {

@@ -32,8 +32,8 @@ const (
 	kindAck
 	// kindNack states that the relay got an indirect ping and no answer from target.
 	kindNack
-	// kindAccusation asks the receiver to probe target and to become an independent accuser.
-	kindAccusation
+	// kindSuspicionReport asks the receiver to probe target and to become an independent accuser.
+	kindSuspicionReport
 	// kindBacklogHeartbeat is the heartbeat of a sender that may have unread packets.
 	kindBacklogHeartbeat
 	// kindPauseHeartbeat is the heartbeat of a sender that is starved, or has just skipped one because of a pause.
@@ -42,8 +42,8 @@ const (
 	kindGrace
 	// kindReports has reports in place of records. It needs feature level 2.
 	kindReports
-	// kindCensusResult has a bitmap in place of records, and its roster's digest as its sequence. It needs feature level 2.
-	kindCensusResult
+	// kindFullProbeResult has a bitmap in place of records, and its member list's digest as its sequence. It needs feature level 2.
+	kindFullProbeResult
 	packetKindCount
 )
 
@@ -106,7 +106,7 @@ func decodePacket(payload []byte) (packet, error) {
 	switch p.kind {
 	case kindReports:
 		p.reports = decodeReports(decoder)
-	case kindCensusResult:
+	case kindFullProbeResult:
 		p.bitmap = decoder.ReadRaw(decoder.Len())
 	default:
 		p.records = decodeRecords(decoder)

@@ -38,7 +38,7 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 	}
 	if sender != nil && sender.processID == p.sender.processID {
 		if p.kind == kindAck {
-			n.observeCensusAnswer(sender, &p)
+			n.observeFullProbeAnswer(sender, &p)
 		}
 		sender.heardAt = now
 		if s := n.findSubject(sender.Name); s != nil {
@@ -47,8 +47,8 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 	}
 	switch p.kind {
 	case kindPing:
-		if sender != nil && p.target == censusRequest {
-			n.handleCensusRequest(sender)
+		if sender != nil && p.target == fullProbeRequest {
+			n.handleFullProbeRequest(sender)
 		}
 		n.sendPacket(&p.sender, packet{kind: kindAck, sequence: p.sequence, target: n.self.Name, records: correction})
 	case kindHeartbeat, kindBacklogHeartbeat, kindPauseHeartbeat:
@@ -66,17 +66,17 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 		n.postponeVerdict(sender)
 	case kindNack:
 		n.handleNack(&p)
-	case kindAccusation:
-		n.handleAccusation(n.findPeer(p.target), sender)
+	case kindSuspicionReport:
+		n.handleSuspicionReport(n.findPeer(p.target), sender)
 	case kindGrace:
 		n.handleGrace(&p)
 	case kindReports:
 		if sender != nil {
 			n.mergeReports(p.reports)
 		}
-	case kindCensusResult:
+	case kindFullProbeResult:
 		if sender != nil {
-			n.handleCensusResult(&p)
+			n.handleFullProbeResult(&p)
 		}
 	}
 }

@@ -14,12 +14,12 @@ import (
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
-// These limits let a packet hold its sender's record and one more with all its accusations.
+// These limits let a packet hold its sender's record and one more with all its suspicion reports.
 const (
-	maxNameBytes    = 64
-	maxAddressBytes = 150
-	maxHTTPURLBytes = 170
-	maxAccusations  = 3
+	maxNameBytes        = 64
+	maxAddressBytes     = 150
+	maxHTTPURLBytes     = 170
+	maxSuspicionReports = 3
 )
 
 // Profile is what a process announces about itself.
@@ -83,7 +83,7 @@ var (
 	reasonNames = []string{"probe failed", "heartbeats stopped and probe failed", "connection refused"}
 )
 
-type accusation struct {
+type suspicionReport struct {
 	accuser string
 	reason  reason
 }
@@ -97,8 +97,8 @@ type record struct {
 	// signature covers the fields above. It is empty without credentials, and for gateways.
 	signature string
 	state     state
-	// accusations has distinct accusers. Its elements are never modified.
-	accusations []accusation
+	// suspicionReports has distinct accusers. Its elements are never modified.
+	suspicionReports []suspicionReport
 	// age is the time since a member died or left, on the wire only. Without it, members
 	// that joined at different times would pass an expired record back and forth indefinitely.
 	age time.Duration
@@ -111,28 +111,28 @@ func (r *record) compare(other *record) int {
 		cmp.Compare(r.incarnation, other.incarnation), cmp.Compare(other.processID, r.processID), cmp.Compare(r.state, other.state))
 }
 
-// addAccusation reports whether added is new evidence. The strongest reasons are retained.
-func (r *record) addAccusation(added accusation) bool {
-	index := slices.IndexFunc(r.accusations, func(a accusation) bool { return a.accuser == added.accuser })
-	if index < 0 && len(r.accusations) < maxAccusations {
-		r.accusations = append(slices.Clip(r.accusations), added)
+// addSuspicionReport reports whether added is new evidence. The strongest reasons are retained.
+func (r *record) addSuspicionReport(added suspicionReport) bool {
+	index := slices.IndexFunc(r.suspicionReports, func(a suspicionReport) bool { return a.accuser == added.accuser })
+	if index < 0 && len(r.suspicionReports) < maxSuspicionReports {
+		r.suspicionReports = append(slices.Clip(r.suspicionReports), added)
 		return true
 	}
 	if index < 0 {
-		weakest := slices.MinFunc(r.accusations, func(a, b accusation) int { return cmp.Compare(a.reason, b.reason) })
-		index = slices.Index(r.accusations, weakest)
+		weakest := slices.MinFunc(r.suspicionReports, func(a, b suspicionReport) int { return cmp.Compare(a.reason, b.reason) })
+		index = slices.Index(r.suspicionReports, weakest)
 	}
-	if added.reason <= r.accusations[index].reason {
+	if added.reason <= r.suspicionReports[index].reason {
 		return false
 	}
-	r.accusations = slices.Clone(r.accusations)
-	r.accusations[index] = added
+	r.suspicionReports = slices.Clone(r.suspicionReports)
+	r.suspicionReports[index] = added
 	return true
 }
 
-func (r *record) countAccusations(cause reason) int {
+func (r *record) countSuspicionReports(cause reason) int {
 	count := 0
-	for _, a := range r.accusations {
+	for _, a := range r.suspicionReports {
 		if a.reason == cause {
 			count++
 		}
@@ -142,13 +142,13 @@ func (r *record) countAccusations(cause reason) int {
 
 // awaitsRefusal reports whether a further refused connection would turn r into a death verdict.
 func (r *record) awaitsRefusal() bool {
-	return r.state == stateSuspect && r.countAccusations(reasonConnectionRefused) > 0
+	return r.state == stateSuspect && r.countSuspicionReports(reasonConnectionRefused) > 0
 }
 
 // A record:
 //
 //	name | role u8 | address | HTTP URL | Kafka address | incarnation uvarint | process ID u64 | signature | state u8 |
-//	age in seconds uvarint | accusation count uvarint | (accuser | reason u8)...
+//	age in seconds uvarint | suspicion report count uvarint | (accuser | reason u8)...
 func (r *record) encode(encoder *wire.Encoder) {
 	encoder.PutString(r.Name)
 	encoder.PutUint8(uint8(slices.Index(roles, r.Role)))
@@ -160,8 +160,8 @@ func (r *record) encode(encoder *wire.Encoder) {
 	encoder.PutString(r.signature)
 	encoder.PutUint8(uint8(r.state))
 	encoder.PutUvarint(uint64(r.age / time.Second))
-	encoder.PutUvarint(uint64(len(r.accusations)))
-	for _, a := range r.accusations {
+	encoder.PutUvarint(uint64(len(r.suspicionReports)))
+	for _, a := range r.suspicionReports {
 		encoder.PutString(a.accuser)
 		encoder.PutUint8(uint8(a.reason))
 	}
@@ -187,9 +187,9 @@ func decodeRecord(decoder *wire.Decoder) record {
 	}
 	err := r.Validate()
 	for range decoder.ReadCount() {
-		a := accusation{accuser: decoder.ReadString(), reason: reason(decodeEnum(decoder, "reason", len(reasonNames)))}
+		a := suspicionReport{accuser: decoder.ReadString(), reason: reason(decodeEnum(decoder, "reason", len(reasonNames)))}
 		err = cmp.Or(err, validateText("accuser", a.accuser, maxNameBytes))
-		r.addAccusation(a)
+		r.addSuspicionReport(a)
 	}
 	if err != nil {
 		decoder.Failf("%v", err)

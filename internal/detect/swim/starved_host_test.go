@@ -45,10 +45,10 @@ func TestStarvedHostCausesNoDeathAndNoFloodOfPackets(t *testing.T) {
 	}
 }
 
-func TestCensusEndsWhenManyAnswersAreLate(t *testing.T) {
+func TestFullProbeEndsWhenManyAnswersAreLate(t *testing.T) {
 	t.Parallel()
 	w := newCluster(t, maxRaceProcesses)
-	// Heartbeats stay on time, so only the census can reach a verdict. A third answer after its end.
+	// Heartbeats stay on time, so only the full probe can reach a verdict. A third answer after its end.
 	taker := w.processes[0]
 	w.adjustDatagram = func(from, to *process) (time.Duration, float64) {
 		if to != taker || taker.findSubject(from.self.Name) != nil {
@@ -56,8 +56,8 @@ func TestCensusEndsWhenManyAnswersAreLate(t *testing.T) {
 		}
 		return time.Duration(from.index%3) * 2 * time.Second, 0
 	}
-	w.deliverInput(taker, func() { taker.census.startStage(w.now, stageCensus, "") })
-	w.runUntil("the census ends", 3*time.Second, func() bool { return !w.hasRunningCensus() })
+	w.deliverInput(taker, func() { taker.fullProbe.startStage(w.now, stageFullProbe, "") })
+	w.runUntil("the census ends", 3*time.Second, func() bool { return !w.hasRunningFullProbe() })
 	w.runFor(5 * time.Second)
 }
 
@@ -76,7 +76,7 @@ func TestStarvedMemberThatGoesSilentIsDeclaredDead(t *testing.T) {
 	w.runUntilListed(2*time.Second, 0.99, stateDead, target)
 }
 
-func TestMemberWithLateTicksLearnsOfAMassFailureWithoutACensus(t *testing.T) {
+func TestMemberWithLateTicksLearnsOfAMassFailureWithoutAFullProbe(t *testing.T) {
 	t.Parallel()
 	w := newCluster(t, 60)
 	busy, failed := w.processes[10], w.processes[40:]
@@ -90,8 +90,8 @@ func TestMemberWithLateTicksLearnsOfAMassFailureWithoutACensus(t *testing.T) {
 		w.silenceProcess(p)
 	}
 	w.runFor(3 * time.Second)
-	if !w.hasRunningCensus() || busy.census.stage != stageIdle {
-		t.Errorf("the busy member's census has stage %d, expected only the others to take one", busy.census.stage)
+	if !w.hasRunningFullProbe() || busy.fullProbe.stage != stageIdle {
+		t.Errorf("the busy member's census has stage %d, expected only the others to take one", busy.fullProbe.stage)
 	}
 	w.runUntilListed(12*time.Second, 1, stateDead, failed...)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-// suspicion is the timer of this node's own accusation. Members that only received a suspicion
+// suspicion is the timer of this node's own suspicion report. Members that only received a suspicion
 // run none: among hundreds, one would miss the refutation and declare a false death.
 type suspicion struct {
 	target *member
@@ -19,7 +19,7 @@ type suspicion struct {
 	// unconfirmedRounds counts the rounds in which two observers had not missed a heartbeat.
 	unconfirmedRounds int
 	// earlyRounds is how long before provenSilence phi started the probe. Phi hastens the suspicion
-	// and the census, but no network is so quiet that a member may not pause for 3 s.
+	// and the full probe, but no network is so quiet that a member may not pause for 3 s.
 	earlyRounds int
 	// minTimeoutRounds is 0 until an ack of the accused arrives.
 	minTimeoutRounds int
@@ -32,7 +32,7 @@ func (s *suspicion) isCurrent() bool { return s.target.compare(&s.accused) == 0 
 // getTimeoutRounds is Lifeguard's timeout, which falls with the logarithm of the accuser count.
 func (s *suspicion) getTimeoutRounds(possibleAccuserCount int) int {
 	rounds := minSuspicionRounds
-	if count, expected := len(s.target.accusations), min(maxAccusations, possibleAccuserCount); count < expected {
+	if count, expected := len(s.target.suspicionReports), min(maxSuspicionReports, possibleAccuserCount); count < expected {
 		fraction := math.Log(float64(count)) / math.Log(float64(expected))
 		rounds = maxSuspicionRounds - int(fraction*(maxSuspicionRounds-minSuspicionRounds))
 	}
@@ -43,14 +43,14 @@ func (s *suspicion) getTimeoutRounds(possibleAccuserCount int) int {
 }
 
 func (s *suspicion) advanceRound(possibleAccuserCount int) {
-	if s.cause != reasonHeartbeatsStopped || s.target.countAccusations(reasonHeartbeatsStopped) < min(2, possibleAccuserCount) {
+	if s.cause != reasonHeartbeatsStopped || s.target.countSuspicionReports(reasonHeartbeatsStopped) < min(2, possibleAccuserCount) {
 		s.unconfirmedRounds++
 	}
 	s.elapsedRounds++
 }
 
 // postponeVerdict follows an ack from sender. A starved member can answer a probe just as it fails,
-// and stop again before the accusation arrives, so it would be dead after 1.2 s of silence. Only the
+// and stop again before the suspicion report arrives, so it would be dead after 1.2 s of silence. Only the
 // first ack counts, because a slow queue of a dead member's acks must not keep it alive.
 func (n *Node) postponeVerdict(sender *member) {
 	for _, s := range n.suspicions {
@@ -78,7 +78,7 @@ func (n *Node) accuseMember(target *member, cause reason) {
 		return
 	}
 	accused := target.record
-	accused.state, accused.accusations = stateSuspect, []accusation{{accuser: n.self.Name, reason: cause}}
+	accused.state, accused.suspicionReports = stateSuspect, []suspicionReport{{accuser: n.self.Name, reason: cause}}
 	if !n.isAccusing(target) {
 		s := &suspicion{target: target, accused: accused, cause: cause}
 		if observed := n.findSubject(target.Name); observed != nil {
@@ -90,21 +90,21 @@ func (n *Node) accuseMember(target *member, cause reason) {
 		n.queue.push(target)
 	}
 	// The other observers and accusers are told directly, so that they have all evidence within
-	// one network delay. Random members are added in case the observers failed too. An accusation
+	// one network delay. Random members are added in case the observers failed too. A suspicion report
 	// that adds no evidence is sent too, so that the observers know where to send grace periods.
 	receivers, _ := n.findRingNeighbors(target)
 	receivers = slices.DeleteFunc(receivers, func(m *member) bool { return m == n.self })
-	for _, a := range target.accusations {
+	for _, a := range target.suspicionReports {
 		if accuser := n.findPeer(a.accuser); accuser != nil {
 			receivers = appendDistinct(receivers, accuser)
 		}
 	}
-	receivers = appendDistinct(receivers, n.livePeers.sampleMembers(n.random, maxAccusations-len(target.accusations), target)...)
-	n.multicastPacket(receivers, packet{kind: kindAccusation, target: target.Name, records: []record{target.exportRecord(n.now)}})
+	receivers = appendDistinct(receivers, n.livePeers.sampleMembers(n.random, maxSuspicionReports-len(target.suspicionReports), target)...)
+	n.multicastPacket(receivers, packet{kind: kindSuspicionReport, target: target.Name, records: []record{target.exportRecord(n.now)}})
 }
 
-// handleAccusation follows the merge of the accusation's record. Either member may be nil.
-func (n *Node) handleAccusation(target, accuser *member) {
+// handleSuspicionReport follows the merge of the suspicion report's record. Either member may be nil.
+func (n *Node) handleSuspicionReport(target, accuser *member) {
 	if target == nil || target.state != stateSuspect {
 		return
 	}

@@ -43,7 +43,7 @@ const (
 	// Until then, its silence cannot be told from the wait for its next time slice.
 	recoveryRounds = 5
 	// probeLead is how long before the end of a grace period the observers start to probe, so that their
-	// verdict is due at its end. Earlier accusations would only cost every member two more records of gossip.
+	// verdict is due at its end. Earlier suspicion reports would only cost every member two more records of gossip.
 	probeLead = 3 * time.Second
 	// A node is starved while minPausedTickCount of its last 8 ticks were later than maxHarmlessPause.
 	minPausedTickCount = 2
@@ -83,7 +83,7 @@ var roundTripBounds = phi.Bounds{MinTimeout: 200 * time.Millisecond, MaxTimeout:
 
 // Suspicions.
 const (
-	// A suspicion lasts 1.2 s with maxAccusations accusers, and 8 s with one.
+	// A suspicion lasts 1.2 s with maxSuspicionReports accusers, and 8 s with one.
 	minSuspicionRounds = 24
 	// maxSuspicionRounds is the length of a suspicion that nobody confirms.
 	maxSuspicionRounds = 160
@@ -105,43 +105,43 @@ const (
 	unexpectedVerdictRounds, unexpectedVerdictPingRounds = 70, 10
 )
 
-// The census after a mass failure.
+// The full probe after a mass failure.
 const (
 	// With 64 members in a sample, a silent 5% pass for a mass failure once in 100,000 samples.
 	sampleSize = 64
 	// samplePingRounds is the period of the pings to the sample.
 	samplePingRounds = 2
-	// A mass failure has at least minSilentCount members. The census accepts a smaller share than
+	// A mass failure has at least minSilentCount members. The full probe accepts a smaller share than
 	// the sample, whose error would otherwise decide.
 	minSilentCount = 4
-	// minSampleSilentPercent and minCensusSilentPercent are the shares of silent members that count as a mass failure.
-	minSampleSilentPercent, minCensusSilentPercent = 20, 15
-	// A member that joins a census waits up to resultWaitRounds for the result of another; see census_result.go.
+	// minSampleSilentPercent and minFullProbeSilentPercent are the shares of silent members that count as a mass failure.
+	minSampleSilentPercent, minFullProbeSilentPercent = 20, 15
+	// A member that joins a full probe waits up to resultWaitRounds for the result of another; see fullProbe_result.go.
 	resultWaitRounds = 10
-	// The first pings are spread over firstPingRounds, so that they do not overflow sockets, and later ones over censusPingRounds.
-	firstPingRounds   = 4
-	censusStartRounds = resultWaitRounds + firstPingRounds
-	censusPingRounds  = 13
-	// At censusSuspectRounds, each silent member has missed two pings, of this node or of a requester.
-	censusSuspectRounds = censusStartRounds + censusPingRounds + 3
-	censusVerdictRounds = censusStartRounds + minSilenceRounds
+	// The first pings are spread over firstPingRounds, so that they do not overflow sockets, and later ones over fullProbePingRounds.
+	firstPingRounds      = 4
+	fullProbeStartRounds = resultWaitRounds + firstPingRounds
+	fullProbePingRounds  = 13
+	// At fullProbeSuspectRounds, each silent member has missed two pings, of this node or of a requester.
+	fullProbeSuspectRounds = fullProbeStartRounds + fullProbePingRounds + 3
+	fullProbeVerdictRounds = fullProbeStartRounds + minSilenceRounds
 	// Up to reachabilityCheckCount silent members are also tried through relays and over TCP. If
 	// decisiveIndirectAnswers answer only that way, a path has failed rather than the members.
 	reachabilityCheckCount, decisiveIndirectAnswers = 4, 2
 	// Failed members never answer. If one member answered after lateAnswerDelay for each maxSilentPerLateAnswer
 	// that are still silent, those are only the slowest of a starved host.
-	lateAnswerDelay        = 500 * time.Millisecond
-	maxSilentPerLateAnswer = 4
-	censusRequestLifetime  = 2 * time.Second
+	lateAnswerDelay          = 500 * time.Millisecond
+	maxSilentPerLateAnswer   = 4
+	fullProbeRequestLifetime = 2 * time.Second
 	// resultRound leaves the last of the first pings 100 ms for its answer.
-	resultRound    = censusStartRounds + 1
-	resultLifetime = (censusPingRounds + firstPingRounds) * roundInterval
+	resultRound    = fullProbeStartRounds + 1
+	resultLifetime = (fullProbePingRounds + firstPingRounds) * roundInterval
 	// From lastPingsRound on, every node pings each silent member once more, which finds one whose pause has just ended.
-	lastPingsRound = censusVerdictRounds - censusPingRounds - 1
+	lastPingsRound = fullProbeVerdictRounds - fullProbePingRounds - 1
 )
 
-// censusBackoff spaces the censuses that find nothing, so that an overloaded host is not loaded further.
-var censusBackoff = backoff.Policy{Min: 5 * time.Second, Max: time.Minute}
+// fullProbeBackoff spaces the censuses that find nothing, so that an overloaded host is not loaded further.
+var fullProbeBackoff = backoff.Policy{Min: 5 * time.Second, Max: time.Minute}
 
 // Gossip and state exchanges.
 const (

@@ -28,8 +28,8 @@ func (n *Node) advanceVerifications() {
 		if v.target.compare(&v.verdict) != 0 || v.target.listedState == stateDead {
 			return true
 		}
-		// A census pings its silent members already, and lists them when it ends.
-		if v.remainingRounds == 1 && n.hasBacklog || n.census.stage == stageCensus && !n.hasAnsweredCensus(v.target) {
+		// A full probe pings its silent members already, and lists them when it ends.
+		if v.remainingRounds == 1 && n.hasBacklog || n.fullProbe.stage == stageFullProbe && !n.hasAnsweredFullProbe(v.target) {
 			return false
 		}
 		v.remainingRounds--

@@ -19,7 +19,7 @@ type member struct {
 	nameHash, hostHash uint64
 	// changedAt is when the record got its state.
 	changedAt clock.Instant
-	// heardAt is when the process last sent this node a packet, announced a new incarnation, or was in a census's result.
+	// heardAt is when the process last sent this node a packet, announced a new incarnation, or was in a full probe's result.
 	heardAt clock.Instant
 	// queueElement is nil unless the record awaits gossip.
 	queueElement *list.Element

@@ -8,7 +8,7 @@ import (
 
 // encodeCursorWrite writes:
 //
-//	name bytes | next offset uvarint | is deletion bool | event.WriteTicket |
+//	name bytes | next offset uvarint | is deletion bool | event.IdempotencyToken |
 //	has expected version bool | [expected version uvarint] | [true bool | owner bytes] or [false bool]
 //
 // Release v0.1.0 refuses a write with an owner as malformed. The final false is RequiresNoConsumers, and needs wire.Version3.
@@ -31,7 +31,7 @@ func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
 func decodeCursorWrite(decoder *wire.Decoder) *service.CursorWrite {
 	write := &service.CursorWrite{
 		Name: decoder.ReadString(), NextOffset: event.Offset(decoder.ReadUvarint()), IsDeletion: decoder.ReadBool(),
-		Ticket: event.DecodeWriteTicket(decoder),
+		Ticket: event.DecodeIdempotencyToken(decoder),
 	}
 	if decoder.ReadBool() {
 		write.ExpectedVersion = new(event.Index(decoder.ReadUvarint()))

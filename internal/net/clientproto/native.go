@@ -38,7 +38,7 @@ const (
 	KindElections                                // KindDocument: service.ElectionReport
 	KindElectionEvents                           // KindDocument: []service.ElectionEvent
 	KindTransfer                                 // KindDocument: the new leader's name
-	KindTicket                                   // KindDocument: event.WriteTicket
+	KindTicket                                   // KindDocument: event.IdempotencyToken
 	KindGetCursor                                // KindDocument: service.Cursor
 	KindListCursors                              // KindDocument: []service.CursorStatus
 	KindWriteCursor                              // KindDocument: service.Cursor
@@ -73,7 +73,7 @@ type Discovery struct {
 	// Addresses holds a few live members of each role.
 	Addresses map[service.Role][]string `json:"addresses"`
 	// Origin is nil while the member follows no leader, and from v0.1.0.
-	Origin *service.Origin `json:"origin,omitempty"`
+	Origin *service.LeaderIdentity `json:"origin,omitempty"`
 	// Voters is service.Status.StatedVoters.
 	Voters service.VoterSet `json:"voters,omitempty"`
 	// FormerVoterAddresses is service.Status.FormerVoterAddresses.

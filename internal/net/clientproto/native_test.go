@@ -55,7 +55,7 @@ func TestTimeoutIsDefaultedAndBounded(t *testing.T) {
 }
 
 func encodeSamplePage(t testing.TB, from, nextOffset byte) []byte {
-	batch := event.BuildBatch(event.Tip{EndOffset: 5}, 1, 0, 0, []event.Append{servicetest.NewAppend(t, "a", []byte("data"))})
+	batch := event.BuildBatch(event.LogPosition{EndOffset: 5}, 1, 0, 0, []event.Append{servicetest.NewAppend(t, "a", []byte("data"))})
 	return slices.Concat([]byte{1, from, nextOffset, 9, 0}, batch)
 }
 

@@ -15,7 +15,7 @@ const (
 	flagLeaderRead = 1 << iota
 	flagFiltered
 	flagUntilReached
-	flagTipAppend
+	flagLogPositionAppend
 	firstUnknownPageFlag
 )
 
@@ -26,8 +26,8 @@ func getPageFlags(page *service.Page) (flags uint8) {
 	if page.Selection != nil {
 		flags |= flagFiltered
 	}
-	if page.Selection != nil && page.Selection.TipAppend.RequestID != "" {
-		flags |= flagTipAppend
+	if page.Selection != nil && page.Selection.LogPositionAppend.RequestID != "" {
+		flags |= flagLogPositionAppend
 	}
 	if page.IsUntilReached {
 		flags |= flagUntilReached
@@ -43,16 +43,16 @@ func decodePage(decoder *wire.Decoder) service.Page {
 	}
 	flags := decoder.ReadUint8()
 	page.IsLeaderRead, page.IsUntilReached = flags&flagLeaderRead != 0, flags&flagUntilReached != 0
-	if flags >= firstUnknownPageFlag || flags&(flagFiltered|flagTipAppend) == flagTipAppend {
+	if flags >= firstUnknownPageFlag || flags&(flagFiltered|flagLogPositionAppend) == flagLogPositionAppend {
 		decoder.Failf("the page has unknown flags %#x", flags)
 	}
 	if flags&flagFiltered != 0 {
 		if page.From > page.NextOffset {
 			decoder.Failf("the page starts at offset %d and ends at %d", page.From, page.NextOffset)
 		}
-		page.Selection = &event.Selection{Tip: event.DecodeTip(decoder)}
-		if flags&flagTipAppend != 0 {
-			page.Selection.TipAppend = event.TipAppend{RequestID: decoder.ReadString(), Offset: event.Offset(decoder.ReadUvarint())}
+		page.Selection = &event.Selection{LogPosition: event.DecodeLogPosition(decoder)}
+		if flags&flagLogPositionAppend != 0 {
+			page.Selection.LogPositionAppend = event.LogPositionAppend{RequestID: decoder.ReadString(), Offset: event.Offset(decoder.ReadUvarint())}
 		}
 		page.Selection.Encoded = decoder.ReadRaw(decoder.Len())
 		return page

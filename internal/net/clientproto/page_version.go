@@ -37,7 +37,7 @@ func SplitPageForVersion(page service.Page, version wire.Version) (prefix, remai
 // removeLaterFields converts page.Selection for a client of an earlier wire version. It overwrites the original,
 // because a copy would not be charged. No event grows, so a write never passes what has been read.
 func removeLaterFields(page service.Page, version wire.Version) *event.Selection {
-	converted := &event.Selection{Tip: page.Selection.Tip, Encoded: page.Selection.Encoded[:0]}
+	converted := &event.Selection{LogPosition: page.Selection.LogPosition, Encoded: page.Selection.Encoded[:0]}
 	for view, err := range page.IterateViews() {
 		if err != nil {
 			panic(err) // This member has just encoded the selection.

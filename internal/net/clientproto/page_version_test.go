@@ -12,18 +12,18 @@ import (
 
 // buildLevelPage has a batch for each letter of layout: e has one event, 1 and 2 are empty and of that feature level.
 func buildLevelPage(layout string) (page service.Page) {
-	var tip event.Tip
+	var logPosition event.LogPosition
 	for _, letter := range layout {
-		draft := event.Draft{Term: 1}
+		draft := event.UnencodedBatch{Term: 1}
 		if letter == 'e' {
-			draft.Appends = []event.Append{{RequestID: fmt.Sprint(tip.Index), EventCount: 1, Payload: []byte{0, 0}}}
+			draft.Appends = []event.Append{{RequestID: fmt.Sprint(logPosition.Index), EventCount: 1, Payload: []byte{0, 0}}}
 		} else {
 			draft.FeatureLevel = wire.FeatureLevel(letter - '0')
 		}
-		batch := draft.Encode(event.CodecNone).AttachTo(tip)
-		page.Batches, tip = append(page.Batches, batch), batch.Tip()
+		batch := draft.Encode(event.CodecNone).AttachTo(logPosition)
+		page.Batches, logPosition = append(page.Batches, batch), batch.LogPosition()
 	}
-	page.NextOffset = tip.EndOffset
+	page.NextOffset = logPosition.EndOffset
 	return page
 }
 

@@ -15,7 +15,7 @@ import (
 //	KindReceipt   event.Receipt
 //	KindPage      from uvarint | next offset uvarint | end offset uvarint | flags u8 |
 //	              to the end of the payload: consecutive event.Batch values,
-//	              or if filtered, the tip, the tip's append if flagged, and the records of an event.Selection
+//	              or if filtered, the log position, the log position's append if flagged, and the records of an event.Selection
 //	KindDocument  JSON, to the end of the payload
 //	KindDone      empty
 //	KindProblem   problem.Error
@@ -72,8 +72,8 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 		encoder.PutUvarint(uint64(r.Page.EndOffset))
 		encoder.PutUint8(getPageFlags(&r.Page))
 		if selection := r.Page.Selection; selection != nil {
-			selection.Tip.Encode(&encoder)
-			if last := selection.TipAppend; last.RequestID != "" {
+			selection.LogPosition.Encode(&encoder)
+			if last := selection.LogPositionAppend; last.RequestID != "" {
 				encoder.PutString(last.RequestID)
 				encoder.PutUvarint(uint64(last.Offset))
 			}

@@ -13,22 +13,22 @@ import (
 
 const noTimeout time.Duration = math.MaxInt64
 
-// WaitForIndex returns once Tip has reached index.
+// WaitForIndex returns once LogPosition has reached index.
 func (l *Log) WaitForIndex(ctx context.Context, index event.Index) error {
 	_, err := l.awaitMemory(ctx, feedplan.NewQuery(feedplan.AtIndex(index), 1))
 	return err
 }
 
-// AwaitTip waits until index is committed, and returns the tip that ends there.
-func (l *Log) AwaitTip(ctx context.Context, index event.Index) (event.Tip, error) {
-	if tip, isKnown := l.findRecentTip(index); isKnown {
-		return tip, nil
+// AwaitLogPosition waits until index is committed, and returns the log position that ends there.
+func (l *Log) AwaitLogPosition(ctx context.Context, index event.Index) (event.LogPosition, error) {
+	if logPosition, isKnown := l.findRecentLogPosition(index); isKnown {
+		return logPosition, nil
 	}
 	batches, err := l.readQuery(ctx, fetchRequest{Query: feedplan.NewQuery(feedplan.AtIndex(index), 1), priority: feedplan.PriorityUrgent}, noTimeout)
 	if err != nil {
-		return event.Tip{}, err
+		return event.LogPosition{}, err
 	}
-	return batches[0].Tip(), nil
+	return batches[0].LogPosition(), nil
 }
 
 // ReadBatches waits until index from is committed, and returns consecutive batches from it: at
@@ -76,11 +76,11 @@ func (l *Log) ReadRecentBatches(ctx context.Context, from event.Index, maxBytes 
 
 // FetchBatches returns a non-empty prefix of the committed batches from index from through index
 // through, from other members only. It tries each source once. The caller must verify the batches
-// after Tip, for which this member has no checksum.
+// after LogPosition, for which this member has no checksum.
 func (l *Log) FetchBatches(ctx context.Context, from, through event.Index) ([]event.Batch, error) {
 	query := feedplan.NewQuery(feedplan.AtIndex(from), feedplan.ChunkBytes)
 	query.Through = through
-	return l.fetchUnshared(ctx, fetchRequest{Query: query, anchor: l.Tip()})
+	return l.fetchUnshared(ctx, fetchRequest{Query: query, anchor: l.LogPosition()})
 }
 
 // readQuery waits until the request's start is committed, and returns at least one batch.
@@ -90,7 +90,7 @@ func (l *Log) readQuery(ctx context.Context, request fetchRequest, retryTimeout 
 	if err != nil || memory.batches != nil {
 		return memory.batches, err
 	}
-	request.Through, request.anchor = min(request.Through, memory.tip.Index), memory.tip
+	request.Through, request.anchor = min(request.Through, memory.logPosition.Index), memory.logPosition
 	startTime := time.Now()
 	for delay := retryBackoff.Min; ; delay = retryBackoff.GetDelay(delay) {
 		batches, attemptError := l.readColdBatches(ctx, request)

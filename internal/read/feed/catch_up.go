@@ -22,14 +22,14 @@ var errSourcesFailed = errors.New("no source is available")
 // after must be committed. A former leader's log may end with batches that never committed;
 // a copy that started above them would leave them in place.
 //
-// getTarget returns a tip that the cluster committed, and only batches whose checksum chain leads to it are
+// getTarget returns a log position that the cluster committed, and only batches whose checksum chain leads to it are
 // installed. The copy is paced unless isUrgent returns true. isUrgent is called concurrently.
 //
 // CatchUp returns nil on reaching the target, and waits while no source supplies the batches. Its
 // errors are install's, ctx's and feedplan.ErrHistoryMismatch. Only one call may run at a time.
-func (l *Log) CatchUp(ctx context.Context, after event.Tip, getTarget func() event.Tip, isUrgent func() bool, install func([]event.Batch) error) error {
+func (l *Log) CatchUp(ctx context.Context, after event.LogPosition, getTarget func() event.LogPosition, isUrgent func() bool, install func([]event.Batch) error) error {
 	defer l.catchUpProgress.Store(nil)
-	c := &catchUp{log: l, getTarget: getTarget, isUrgent: isUrgent, install: install, tip: after, startTime: time.Now(), startOffset: after.EndOffset}
+	c := &catchUp{log: l, getTarget: getTarget, isUrgent: isUrgent, install: install, logPosition: after, startTime: time.Now(), startOffset: after.EndOffset}
 	var retryDelay time.Duration
 	for ctx.Err() == nil {
 		previousBytes := c.copiedBytes
@@ -55,13 +55,13 @@ func (l *Log) GetCatchUpProgress() *service.CatchUpProgress { return l.catchUpPr
 
 type catchUp struct {
 	log       *Log
-	getTarget func() event.Tip
+	getTarget func() event.LogPosition
 	isUrgent  func() bool
 	install   func([]event.Batch) error
-	// tip is the last installed batch, and target the end of the current pass.
-	tip, target event.Tip
+	// logPosition is the last installed batch, and target the end of the current pass.
+	logPosition, target event.LogPosition
 	// anchor is at or after target. Requests do not call getTarget, which may wait for an install.
-	anchor atomic.Pointer[event.Tip]
+	anchor atomic.Pointer[event.LogPosition]
 
 	startTime                      time.Time
 	startOffset, startTargetOffset event.Offset
@@ -74,8 +74,8 @@ type catchUp struct {
 
 // runPass copies through the present target.
 func (c *catchUp) runPass(ctx context.Context) (isDone bool, err error) {
-	if c.target = c.getTarget(); c.target.Index <= c.tip.Index {
-		return true, feedplan.CheckTips(c.target, c.tip)
+	if c.target = c.getTarget(); c.target.Index <= c.logPosition.Index {
+		return true, feedplan.CheckLogPositions(c.target, c.logPosition)
 	}
 	c.anchor.Store(new(c.target))
 	if c.copiedBytes == 0 {
@@ -83,7 +83,7 @@ func (c *catchUp) runPass(ctx context.Context) (isDone bool, err error) {
 	}
 	c.publishProgress()
 	passStartTime, previousBytes := time.Now(), c.copiedBytes
-	if err := streamBatches(ctx, feedplan.NewReassembler(c.tip, c.target.Index, coldBatchBytes), c.fetchQuery, c.installBatches); err != nil {
+	if err := streamBatches(ctx, feedplan.NewReassembler(c.logPosition, c.target.Index, coldBatchBytes), c.fetchQuery, c.installBatches); err != nil {
 		return false, err
 	}
 	return time.Since(passStartTime) < finalPassDuration || c.copiedBytes-previousBytes <= feedplan.ChunkBytes, nil
@@ -108,12 +108,12 @@ func (c *catchUp) fetchQuery(ctx context.Context, query feedplan.Query) ([]event
 	if result.source.IsLeader {
 		c.leaderBytes.Add(int64(feedplan.CountBytes(result.batches)))
 	}
-	c.sourceEndOffset.Store(uint64(result.tip.EndOffset))
+	c.sourceEndOffset.Store(uint64(result.logPosition.EndOffset))
 	return result.batches, nil
 }
 
 func (c *catchUp) installBatches(batches []event.Batch) error {
-	tip, byteCount := feedplan.GetLastTip(batches), feedplan.CountBytes(batches)
+	logPosition, byteCount := feedplan.GetLastLogPosition(batches), feedplan.CountBytes(batches)
 	if err := c.install(batches); err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (c *catchUp) installBatches(batches []event.Batch) error {
 	if anchor := c.getTarget(); anchor.Index >= c.target.Index {
 		c.anchor.Store(&anchor)
 	}
-	c.tip = tip
+	c.logPosition = logPosition
 	c.copiedBytes += int64(byteCount)
 	c.publishProgress()
 	return nil
@@ -129,12 +129,12 @@ func (c *catchUp) installBatches(batches []event.Batch) error {
 
 func (c *catchUp) publishProgress() {
 	progress := &service.CatchUpProgress{
-		EndOffset:       c.tip.EndOffset,
+		EndOffset:       c.logPosition.EndOffset,
 		TargetEndOffset: max(c.target.EndOffset, event.Offset(c.sourceEndOffset.Load())),
 		CopiedBytes:     c.copiedBytes,
 		BytesFromLeader: c.leaderBytes.Load(),
 	}
-	if gainedEvents := float64(c.tip.EndOffset - c.startOffset); gainedEvents > 0 {
+	if gainedEvents := float64(c.logPosition.EndOffset - c.startOffset); gainedEvents > 0 {
 		growth := float64(progress.TargetEndOffset) - float64(c.startTargetOffset)
 		c.isStarved.Store(gainedEvents < minGainFactor*growth)
 		// While the log grows faster than the copy, the estimate covers the present backlog only.
@@ -143,7 +143,7 @@ func (c *catchUp) publishProgress() {
 		}
 		elapsedSeconds := time.Since(c.startTime).Seconds()
 		progress.BytesPerSecond = float64(c.copiedBytes) / elapsedSeconds
-		progress.RemainingSeconds = elapsedSeconds * float64(progress.TargetEndOffset-c.tip.EndOffset) / gainedEvents
+		progress.RemainingSeconds = elapsedSeconds * float64(progress.TargetEndOffset-c.logPosition.EndOffset) / gainedEvents
 	}
 	c.log.catchUpProgress.Store(progress)
 }

@@ -20,19 +20,19 @@ func TestCatchUpUsesNonLeadersAndResumes(t *testing.T) {
 	receiver := c.startMember(service.RoleVoter, "voter-5")
 	errInterrupted := errors.New("interrupted")
 	var progress *service.CatchUpProgress
-	err := receiver.CatchUp(c.ctx, receiver.Tip(), c.getTip, isNeverUrgent, func(batches []event.Batch) error {
+	err := receiver.CatchUp(c.ctx, receiver.LogPosition(), c.getLogPosition, isNeverUrgent, func(batches []event.Batch) error {
 		if progress = receiver.GetCatchUpProgress(); batches[0].Index() > 500 {
 			return errInterrupted
 		}
 		return receiver.installBatches(batches)
 	})
-	if !errors.Is(err, errInterrupted) || progress.EndOffset != receiver.Tip().EndOffset || progress.TargetEndOffset != 35_000 ||
+	if !errors.Is(err, errInterrupted) || progress.EndOffset != receiver.LogPosition().EndOffset || progress.TargetEndOffset != 35_000 ||
 		progress.BytesFromLeader != 0 || progress.BytesPerSecond <= 0 || progress.RemainingSeconds <= 0 {
 		t.Fatalf("error %v with progress %+v", err, progress)
 	}
-	requireNoError(t, receiver.CatchUp(c.ctx, receiver.Tip(), c.getTip, func() bool { return true }, receiver.installBatches))
-	if receiver.Tip() != c.getTip() || receiver.GetCatchUpProgress() != nil {
-		t.Fatalf("tip %+v with progress %+v", receiver.Tip(), receiver.GetCatchUpProgress())
+	requireNoError(t, receiver.CatchUp(c.ctx, receiver.LogPosition(), c.getLogPosition, func() bool { return true }, receiver.installBatches))
+	if receiver.LogPosition() != c.getLogPosition() || receiver.GetCatchUpProgress() != nil {
+		t.Fatalf("tip %+v with progress %+v", receiver.LogPosition(), receiver.GetCatchUpProgress())
 	}
 	for i, source := range c.replicas {
 		if byteCount := source.store.readBytes.Load(); (byteCount == 0) != (i == 0) {
@@ -54,12 +54,12 @@ func TestProofCostsAtMostOneReadForEachConnection(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 1000)
 	c.commitBatches(300, 1, 50)
-	anchor := c.getTip()
+	anchor := c.getLogPosition()
 	c.commitBatches(50, 1, 50)
 	receiver, source := c.startMember(service.RoleVoter, "voter-3"), c.replicas[1]
 	c.replicas[0].stop()
 	for index := range anchor.Index - 1 {
-		_, err := receiver.fetchUnshared(c.ctx, newTipRequest(index+1, anchor))
+		_, err := receiver.fetchUnshared(c.ctx, newLogPositionRequest(index+1, anchor))
 		requireNoError(t, err)
 	}
 	if proofCount := source.store.readCount.Load() - int64(anchor.Index-1); proofCount != 1 || source.fetchConnCount.Load() != 1 {
@@ -77,14 +77,14 @@ func TestCatchUpSurvivesFailingSourcesWithoutLeader(t *testing.T) {
 	c.startMember(service.RoleFollower, "follower-1")
 	receiver := c.startMember(service.RoleVoter, "voter-5")
 	receiver.isCutOff.Store(true)
-	requireNoError(t, receiver.CatchUp(c.ctx, event.Tip{}, c.getTip, isNeverUrgent, func(batches []event.Batch) error {
+	requireNoError(t, receiver.CatchUp(c.ctx, event.LogPosition{}, c.getLogPosition, isNeverUrgent, func(batches []event.Batch) error {
 		if batches[0].Index() > 100 {
 			c.replicas[3].stop()
 		}
 		return receiver.installBatches(batches)
 	}))
-	if receiver.Tip() != c.getTip() {
-		t.Fatalf("the tip is %+v, expected %+v", receiver.Tip(), c.getTip())
+	if receiver.LogPosition() != c.getLogPosition() {
+		t.Fatalf("the tip is %+v, expected %+v", receiver.LogPosition(), c.getLogPosition())
 	}
 }
 
@@ -95,14 +95,14 @@ func TestCatchUpEndsWhileLogGrows(t *testing.T) {
 	receiver := c.startMember(service.RoleVoter, "voter-3")
 	var result atomic.Pointer[error]
 	go func() {
-		result.Store(new(receiver.CatchUp(c.ctx, event.Tip{}, c.getTip, isNeverUrgent, receiver.installBatches)))
+		result.Store(new(receiver.CatchUp(c.ctx, event.LogPosition{}, c.getLogPosition, isNeverUrgent, receiver.installBatches)))
 	}()
 	c.waitUntil("the catch-up ends", func() bool {
 		c.commitBatches(4, 5, 500)
 		return result.Load() != nil
 	})
-	if requireNoError(t, *result.Load()); receiver.Tip().Index < 300 {
-		t.Fatalf("the catch-up ended at index %d, expected at least 300", receiver.Tip().Index)
+	if requireNoError(t, *result.Load()); receiver.LogPosition().Index < 300 {
+		t.Fatalf("the catch-up ended at index %d, expected at least 300", receiver.LogPosition().Index)
 	}
 }
 
@@ -113,18 +113,18 @@ func TestFormerLeaderNeverServesUncommittedBatches(t *testing.T) {
 	c.commitBatches(120, 1, 50)
 	formerLeader := c.startMember(service.RoleVoter, "voter-3")
 	requireNoError(t, formerLeader.installBatches(c.listCommitted()[:94]))
-	storedTip := formerLeader.Tip()
-	for storedTip.Index < 100 {
-		batch := buildBatch(t, storedTip, 1, 1, 60)
+	storedLogPosition := formerLeader.LogPosition()
+	for storedLogPosition.Index < 100 {
+		batch := buildBatch(t, storedLogPosition, 1, 1, 60)
 		formerLeader.store.appendBatches([]event.Batch{batch})
-		storedTip = batch.Tip()
+		storedLogPosition = batch.LogPosition()
 	}
 	// The Store keeps the stale batches, as it does until the disk has caught up.
 	publish := func(batches []event.Batch) error { formerLeader.Publish(batches); return nil }
-	if err := formerLeader.CatchUp(c.ctx, storedTip, c.getTip, isNeverUrgent, publish); !errors.Is(err, feedplan.ErrHistoryMismatch) {
+	if err := formerLeader.CatchUp(c.ctx, storedLogPosition, c.getLogPosition, isNeverUrgent, publish); !errors.Is(err, feedplan.ErrHistoryMismatch) {
 		t.Fatalf("a catch-up from an uncommitted tip returned %v", err)
 	}
-	requireNoError(t, formerLeader.CatchUp(c.ctx, formerLeader.Tip(), c.getTip, isNeverUrgent, publish))
+	requireNoError(t, formerLeader.CatchUp(c.ctx, formerLeader.LogPosition(), c.getLogPosition, isNeverUrgent, publish))
 	c.requirePage(formerLeader, newLeaderRead(90), 90, 120)
 
 	c.replicas[1].stop()
@@ -146,7 +146,7 @@ func TestCatchUpWaitsForSource(t *testing.T) {
 	c.commitBatches(1, 1, 50)
 	ctx, cancel := context.WithTimeout(c.ctx, 300*time.Millisecond)
 	defer cancel()
-	if err := lagging.CatchUp(ctx, event.Tip{}, c.getTip, isNeverUrgent, lagging.installBatches); !errors.Is(err, context.DeadlineExceeded) {
+	if err := lagging.CatchUp(ctx, event.LogPosition{}, c.getLogPosition, isNeverUrgent, lagging.installBatches); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("CatchUp returned %v with no source", err)
 	}
 }

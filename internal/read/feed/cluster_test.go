@@ -55,12 +55,12 @@ func (s *memoryStore) appendBatches(batches []event.Batch) {
 	s.batches = append(s.batches, batches...)
 }
 
-func (s *memoryStore) ReadInto(_ []byte, isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
+func (s *memoryStore) ReadInto(_ []byte, isReached func(event.LogPosition) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
 	s.stallMutex.RLock()
 	defer s.stallMutex.RUnlock()
 	time.Sleep(time.Duration(s.readDelay.Load()))
 	batches := s.listBatches()
-	i := sort.Search(len(batches), func(i int) bool { return isReached(batches[i].Tip()) })
+	i := sort.Search(len(batches), func(i int) bool { return isReached(batches[i].LogPosition()) })
 	if s.isDamaged.Load() || i == len(batches) {
 		return nil, errNotStored
 	}
@@ -187,12 +187,12 @@ type testConfirmer struct {
 	member  *testMember
 }
 
-func (c testConfirmer) ConfirmCommit(context.Context) (event.Tip, error) {
+func (c testConfirmer) ConfirmCommit(context.Context) (event.LogPosition, error) {
 	c.member.confirmationCount.Add(1)
 	if c.member.isCutOff.Load() {
-		return event.Tip{}, problem.Errorf(problem.NoQuorum, "no leader is reachable")
+		return event.LogPosition{}, problem.Errorf(problem.NoQuorum, "no leader is reachable")
 	}
-	return c.cluster.getTip(), nil
+	return c.cluster.getLogPosition(), nil
 }
 
 func (c *testCluster) getLeadership() service.Leadership {
@@ -224,15 +224,15 @@ func (c *testCluster) listCommitted() []event.Batch {
 	return c.committed
 }
 
-func (c *testCluster) getTip() event.Tip {
+func (c *testCluster) getLogPosition() event.LogPosition {
 	if committed := c.listCommitted(); len(committed) > 0 {
-		return feedplan.GetLastTip(committed)
+		return feedplan.GetLastLogPosition(committed)
 	}
-	return event.Tip{}
+	return event.LogPosition{}
 }
 
 // buildBatch gives the batch with index i the timestamp 10*i.
-func buildBatch(tb testing.TB, previous event.Tip, term event.Term, eventCount, eventBytes int) event.Batch {
+func buildBatch(tb testing.TB, previous event.LogPosition, term event.Term, eventCount, eventBytes int) event.Batch {
 	return event.BuildBatch(previous, term, previous.Index, 10*event.Timestamp(previous.Index+1), buildAppends(tb, previous.EndOffset, eventCount, eventBytes))
 }
 
@@ -248,7 +248,7 @@ func buildAppends(tb testing.TB, firstOffset event.Offset, eventCount, eventByte
 
 func (c *testCluster) commitBatches(batchCount, eventCount, eventBytes int) {
 	for range batchCount {
-		c.commitBatch(buildBatch(c.tb, c.getTip(), 1, eventCount, eventBytes))
+		c.commitBatch(buildBatch(c.tb, c.getLogPosition(), 1, eventCount, eventBytes))
 	}
 }
 
@@ -262,12 +262,12 @@ func (c *testCluster) commitBatch(batch event.Batch) {
 }
 
 func (m *testMember) installBatches(batches []event.Batch) error {
-	if err := feedplan.CheckContinuity(m.Tip(), batches[0]); err != nil {
+	if err := feedplan.CheckContinuity(m.LogPosition(), batches[0]); err != nil {
 		return err
 	}
 	m.store.appendBatches(batches)
 	m.Publish(batches)
-	m.SetStoredIndex(m.Tip().Index)
+	m.SetStoredIndex(m.LogPosition().Index)
 	return nil
 }
 
@@ -283,7 +283,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 func (c *testCluster) waitUntilCurrent(members ...*testMember) {
 	c.tb.Helper()
 	for _, m := range members {
-		c.waitUntil(m.Name+" has the committed tip", func() bool { return m.IsReady() && m.Tip() == c.getTip() })
+		c.waitUntil(m.Name+" has the committed tip", func() bool { return m.IsReady() && m.LogPosition() == c.getLogPosition() })
 	}
 }
 

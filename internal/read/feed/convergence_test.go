@@ -16,18 +16,20 @@ import (
 // commitSlowBatch commits 18 KB with a higher latency than the previous batch had, so commits
 // stay slow however the baseline adapts.
 func (c *testCluster) commitSlowBatch() {
-	tip := c.getTip()
-	timestamp := tip.Timestamp + event.Timestamp(tip.Index)*event.Timestamp(20*time.Microsecond)
-	c.commitBatch(event.BuildBatch(tip, 1, max(tip.Index, 1)-1, timestamp, buildAppends(c.tb, tip.EndOffset, 4, 4500)))
+	logPosition := c.getLogPosition()
+	timestamp := logPosition.Timestamp + event.Timestamp(logPosition.Index)*event.Timestamp(20*time.Microsecond)
+	c.commitBatch(event.BuildBatch(logPosition, 1, max(logPosition.Index, 1)-1, timestamp, buildAppends(c.tb, logPosition.EndOffset, 4, 4500)))
 }
 
-// isNearTip reports whether a reader at offset is within 50 batches of the end of the log.
-func (c *testCluster) isNearTip(offset event.Offset) bool { return offset+200 >= c.getTip().EndOffset }
+// isNearLogPosition reports whether a reader at offset is within 50 batches of the end of the log.
+func (c *testCluster) isNearLogPosition(offset event.Offset) bool {
+	return offset+200 >= c.getLogPosition().EndOffset
+}
 
-func tailToTip(c *testCluster, m *testMember) (offset event.Offset, err error) {
+func tailToLogPosition(c *testCluster, m *testMember) (offset event.Offset, err error) {
 	errComplete := errors.New("complete")
 	err = m.Tail(c.ctx, 0, func(page service.Page) error {
-		if offset = page.NextOffset; c.isNearTip(offset) {
+		if offset = page.NextOffset; c.isNearLogPosition(offset) {
 			return errComplete
 		}
 		return c.checkPage(page)
@@ -38,8 +40,8 @@ func tailToTip(c *testCluster, m *testMember) (offset event.Offset, err error) {
 	return offset, err
 }
 
-func readPagesToTip(c *testCluster, m *testMember) (offset event.Offset, err error) {
-	for !c.isNearTip(offset) {
+func readPagesToLogPosition(c *testCluster, m *testMember) (offset event.Offset, err error) {
+	for !c.isNearLogPosition(offset) {
 		page, err := m.Read(c.ctx, newLeaderRead(offset))
 		if err = errors.Join(err, c.checkPage(page)); err != nil {
 			return offset, err
@@ -50,15 +52,15 @@ func readPagesToTip(c *testCluster, m *testMember) (offset event.Offset, err err
 }
 
 // The log grows by about 8 MB/s, and the pacer of the only source allows about 5 MB/s.
-func TestReadersReachTipWhileCommitsAreSlow(t *testing.T) {
+func TestReadersReachLogPositionWhileCommitsAreSlow(t *testing.T) {
 	for name, test := range map[string]struct {
-		role        service.Role
-		readerCount int
-		readToTip   func(*testCluster, *testMember) (event.Offset, error)
+		role              service.Role
+		readerCount       int
+		readToLogPosition func(*testCluster, *testMember) (event.Offset, error)
 	}{
-		"tail on a follower":      {service.RoleFollower, 1, tailToTip},
-		"pages on a gateway":      {service.RoleGateway, 1, readPagesToTip},
-		"tails on three gateways": {service.RoleGateway, 3, tailToTip},
+		"tail on a follower":      {service.RoleFollower, 1, tailToLogPosition},
+		"pages on a gateway":      {service.RoleGateway, 1, readPagesToLogPosition},
+		"tails on three gateways": {service.RoleGateway, 3, tailToLogPosition},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -79,8 +81,8 @@ func TestReadersReachTipWhileCommitsAreSlow(t *testing.T) {
 			for i := range test.readerCount {
 				m := c.startMember(test.role, fmt.Sprint("reader-", i))
 				readers.Go(func() {
-					if offset, err := test.readToTip(c, m); err != nil {
-						t.Errorf("%s reached offset %d of %d: %v", m.Name, offset, c.getTip().EndOffset, err)
+					if offset, err := test.readToLogPosition(c, m); err != nil {
+						t.Errorf("%s reached offset %d of %d: %v", m.Name, offset, c.getLogPosition().EndOffset, err)
 					}
 				})
 			}

@@ -35,7 +35,7 @@ func (l *Log) ServeFeed(conn *transport.Conn) {
 	if err != nil || frame.Kind != kindSubscribe {
 		return
 	}
-	childTip, _, err := decodeFeedFrame(frame)
+	childLogPosition, _, err := decodeFeedFrame(frame)
 	if err != nil {
 		return
 	}
@@ -43,7 +43,7 @@ func (l *Log) ServeFeed(conn *transport.Conn) {
 		_, _ = conn.Receive() // The child sends nothing more, so this returns when it leaves.
 		conn.Close()
 	})
-	err = l.streamFeed(conn, childTip.Index)
+	err = l.streamFeed(conn, childLogPosition.Index)
 	l.config.Logger.Debug("feed ended", "child", conn.Peer().Name, "remaining_child_count", l.childCount.Load(), "error", err)
 }
 
@@ -57,11 +57,11 @@ func sendFeedFrame(conn *transport.Conn, kind transport.Kind, parts ...[]byte) e
 // reportPositions returns when ctx ends, the connection fails or the log has diverged.
 func (l *Log) reportPositions(ctx context.Context, conn *transport.Conn) {
 	for ctx.Err() == nil && l.CheckDivergence() == nil {
-		tip := l.Tip()
-		if conn.Send(kindPosition, encodeTip(tip)) != nil || conn.WaitForQueue(ctx, 0) != nil {
+		logPosition := l.LogPosition()
+		if conn.Send(kindPosition, encodeLogPosition(logPosition)) != nil || conn.WaitForQueue(ctx, 0) != nil {
 			return
 		}
-		if notify.Sleep(ctx, feedplan.ReportInterval); l.WaitForIndex(ctx, tip.Index+1) != nil {
+		if notify.Sleep(ctx, feedplan.ReportInterval); l.WaitForIndex(ctx, logPosition.Index+1) != nil {
 			return
 		}
 	}
@@ -78,7 +78,7 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 	defer idleTimer.Stop()
 	err := l.CheckDivergence()
 	if err == nil {
-		err = sendFeedFrame(conn, kindPosition, encodeTip(l.Tip()))
+		err = sendFeedFrame(conn, kindPosition, encodeLogPosition(l.LogPosition()))
 	}
 	var statedLeader leaderHash
 	for err == nil {
@@ -93,16 +93,16 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 			}
 			err = sendFeedFrame(conn, kindBatches, listParts(nil, memory.batches)...)
 			idleTimer.Reset(feedplan.IdleNoticeDelay)
-			if l.config.Role == service.RoleVoter && sentIndex == memory.tip.Index {
+			if l.config.Role == service.RoleVoter && sentIndex == memory.logPosition.Index {
 				time.Sleep(frameInterval)
 			}
 		case memory.changed == nil:
-			return sendFeedFrame(conn, kindEvicted, encodeTip(memory.base))
+			return sendFeedFrame(conn, kindEvicted, encodeLogPosition(memory.base))
 		default:
 			select {
 			case <-memory.changed:
 			case <-idleTimer.C:
-				err = sendFeedFrame(conn, kindPosition, encodeTip(memory.tip))
+				err = sendFeedFrame(conn, kindPosition, encodeLogPosition(memory.logPosition))
 			case <-conn.Context().Done():
 				return nil
 			}

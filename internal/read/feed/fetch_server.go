@@ -74,7 +74,7 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 }
 
 func (l *Log) buildReply(batches []event.Batch) fetchReply {
-	return fetchReply{tip: l.Tip(), batches: batches}
+	return fetchReply{logPosition: l.LogPosition(), batches: batches}
 }
 
 // readForPeer returns the batches from memory or else from the Store, or nil.

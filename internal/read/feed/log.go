@@ -28,8 +28,8 @@ type Config struct {
 	Role service.Role
 	// Store is nil on gateways.
 	Store Store
-	// Committed is the tip through which a voter's Store is known to be committed.
-	Committed event.Tip
+	// Committed is the log position through which a voter's Store is known to be committed.
+	Committed event.LogPosition
 	// TailBytes bounds the newest batches that are kept in memory.
 	TailBytes int64
 	// ColdBatchBytes bounds each use of cold batches in memory. Zero selects the most that the role uses.
@@ -124,14 +124,14 @@ func (l *Log) Publish(batches []event.Batch) {
 // index is read from it.
 func (l *Log) SetStoredIndex(index event.Index) { l.storedIndex.Store(uint64(index)) }
 
-// Tip returns the end of the committed log as this member has it. It never moves backward.
-func (l *Log) Tip() event.Tip {
+// LogPosition returns the end of the committed log as this member has it. It never moves backward.
+func (l *Log) LogPosition() event.LogPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.view.Tip()
+	return l.view.LogPosition()
 }
 
-// IsReady reports whether the member has reached a tip that the leader confirmed to this process.
+// IsReady reports whether the member has reached a log position that the leader confirmed to this process.
 func (l *Log) IsReady() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -146,7 +146,7 @@ func (l *Log) CheckProgress() error {
 		return nil
 	}
 	return fmt.Errorf("the feed has been stalled for over %s at offset %d, and the leader's log ends at %d; check that this member can resolve and reach the addresses that `quorlog members` lists",
-		feedplan.StallTimeout, l.view.Tip().EndOffset, l.view.GetConfirmedTip().EndOffset)
+		feedplan.StallTimeout, l.view.LogPosition().EndOffset, l.view.GetConfirmedLogPosition().EndOffset)
 }
 
 // CheckDivergence returns an error once the member's batches have contradicted the leader's
@@ -181,10 +181,10 @@ func (l *Log) updateView(update func(now clock.Instant)) {
 	now := clock.Now()
 	var changed chan struct{}
 	l.mutex.Lock()
-	previousIndex, hadDiverged := l.view.Tip().Index, l.view.CheckDivergence() != nil
+	previousIndex, hadDiverged := l.view.LogPosition().Index, l.view.CheckDivergence() != nil
 	update(now)
 	isNewDivergence := !hadDiverged && l.view.CheckDivergence() != nil
-	if isNewDivergence || l.view.Tip().Index != previousIndex {
+	if isNewDivergence || l.view.LogPosition().Index != previousIndex {
 		changed, l.changed = l.changed, nil
 	}
 	l.mutex.Unlock()
@@ -207,16 +207,16 @@ func (l *Log) watchViewLocked() <-chan struct{} {
 // memoryResult is one atomic read of the tail. With neither batches nor changed, the query
 // starts at or before base.
 type memoryResult struct {
-	batches   []event.Batch
-	base, tip event.Tip
-	// changed is set if the query starts after tip.
+	batches           []event.Batch
+	base, logPosition event.LogPosition
+	// changed is set if the query starts after log position.
 	changed <-chan struct{}
 }
 
 func (l *Log) readMemory(query feedplan.Query) (memoryResult, error) {
 	l.mutex.Lock()
-	result := memoryResult{batches: l.view.ReadMemory(query), base: l.view.Base(), tip: l.view.Tip()}
-	if !query.Start.IsReachedBy(result.tip) {
+	result := memoryResult{batches: l.view.ReadMemory(query), base: l.view.Base(), logPosition: l.view.LogPosition()}
+	if !query.Start.IsReachedBy(result.logPosition) {
 		result.changed = l.watchViewLocked()
 	}
 	hasDiverged := l.view.CheckDivergence() != nil
@@ -240,10 +240,10 @@ func (l *Log) awaitMemory(ctx context.Context, query feedplan.Query) (memoryResu
 	}
 }
 
-func (l *Log) checkTip(tip event.Tip) error {
+func (l *Log) checkLogPosition(logPosition event.LogPosition) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.view.CheckTip(tip)
+	return l.view.CheckLogPosition(logPosition)
 }
 
 func (l *Log) isCommitSlow(priority feedplan.Priority) bool {

@@ -12,15 +12,15 @@ import (
 // On transport.ChannelFeed the child sends one kindSubscribe. The parent answers with
 // kindPosition, streams kindBatches, and repeats kindPosition whenever the log becomes idle.
 // kindEvicted ends the stream. From wire.Version2 the child may send kindWatch instead, and then
-// gets only kindPosition: at once, and at most every feedplan.ReportInterval while the tip advances.
+// gets only kindPosition: at once, and at most every feedplan.ReportInterval while the log position advances.
 // A later kindSubscribe converts that watch into a feed. From that version a feed also has kindLeader, before
 // the first batches and whenever the parent's leader has changed.
 //
-//	kindSubscribe  the child's tip
+//	kindSubscribe  the child's log position
 //	kindWatch      no payload
-//	kindPosition   the parent's tip
+//	kindPosition   the parent's log position
 //	kindBatches    one or more consecutive batches
-//	kindEvicted    the tip before the oldest batch in the parent's memory
+//	kindEvicted    the log position before the oldest batch in the parent's memory
 //	kindLeader     the hash of the parent's last leader, u64
 const (
 	kindSubscribe transport.Kind = iota + 1
@@ -47,7 +47,7 @@ const (
 //
 //	kindRequest  start unit u8 | start value uvarint | through index uvarint |
 //	             end offset uvarint | max bytes uvarint | priority u8 | reader offset uvarint
-//	kindReply    the source's tip | consecutive batches
+//	kindReply    the source's log position | consecutive batches
 const (
 	kindRequest transport.Kind = iota + 1
 	kindPending
@@ -62,9 +62,9 @@ func newKindError(kind transport.Kind) error {
 	return fmt.Errorf("%w: unexpected frame kind %d", wire.ErrMalformed, kind)
 }
 
-func encodeTip(tip event.Tip) []byte {
+func encodeLogPosition(logPosition event.LogPosition) []byte {
 	var encoder wire.Encoder
-	tip.Encode(&encoder)
+	logPosition.Encode(&encoder)
 	return encoder.Buffer
 }
 
@@ -77,32 +77,32 @@ func listParts(header []byte, batches []event.Batch) [][]byte {
 	return parts
 }
 
-// decodeFeedFrame returns the frame's tip, which for kindBatches is that of the last batch.
-func decodeFeedFrame(frame transport.Frame) (event.Tip, []event.Batch, error) {
+// decodeFeedFrame returns the frame's log position, which for kindBatches is that of the last batch.
+func decodeFeedFrame(frame transport.Frame) (event.LogPosition, []event.Batch, error) {
 	if frame.Kind != kindBatches {
 		decoder := wire.NewDecoder(frame.Payload)
-		tip := event.DecodeTip(decoder)
-		return tip, nil, decoder.Finish()
+		logPosition := event.DecodeLogPosition(decoder)
+		return logPosition, nil, decoder.Finish()
 	}
 	batches, err := event.ParseBatches(frame.Payload)
 	if err != nil {
-		return event.Tip{}, nil, err
+		return event.LogPosition{}, nil, err
 	}
 	if len(batches) == 0 {
-		return event.Tip{}, nil, fmt.Errorf("%w: the frame has no batch", wire.ErrMalformed)
+		return event.LogPosition{}, nil, fmt.Errorf("%w: the frame has no batch", wire.ErrMalformed)
 	}
-	return feedplan.GetLastTip(batches), batches, nil
+	return feedplan.GetLastLogPosition(batches), batches, nil
 }
 
-// fetchRequest with MaxBytes 0 asks only for the source's tip.
+// fetchRequest with MaxBytes 0 asks only for the source's log position.
 type fetchRequest struct {
 	feedplan.Query
 	priority feedplan.Priority
 	// readerOffset is about how far the reader has read. It ranks the requests for a feedplan.ReaderCredit.
 	readerOffset event.Offset
 
-	// The fields below are not sent. anchor is a committed tip, to which the reply must be shown to lead.
-	anchor event.Tip
+	// The fields below are not sent. anchor is a committed log position, to which the reply must be shown to lead.
+	anchor event.LogPosition
 	// isForProof marks a request that is part of another source's proof, and must not start a third.
 	isForProof bool
 	// buffer, unless nil, is for the read of this member's own Store.
@@ -146,17 +146,17 @@ func decodeFetchRequest(payload []byte) (fetchRequest, error) {
 
 // fetchReply has no batches if the source lacks the first one.
 type fetchReply struct {
-	tip     event.Tip
-	batches []event.Batch
+	logPosition event.LogPosition
+	batches     []event.Batch
 }
 
 func (r fetchReply) encode() [][]byte {
-	return listParts(encodeTip(r.tip), r.batches)
+	return listParts(encodeLogPosition(r.logPosition), r.batches)
 }
 
 func decodeFetchReply(payload []byte) (reply fetchReply, err error) {
 	decoder := wire.NewDecoder(payload)
-	reply.tip = event.DecodeTip(decoder)
+	reply.logPosition = event.DecodeLogPosition(decoder)
 	if err := decoder.Err(); err != nil {
 		return fetchReply{}, err
 	}
@@ -168,8 +168,8 @@ func decodeFetchReply(payload []byte) (reply fetchReply, err error) {
 func checkSelection(query feedplan.Query, batches []event.Batch) error {
 	first := batches[0]
 	// The predecessor's timestamp is unknown, so it is given one that precedes every query.
-	predecessor := event.Tip{Index: first.Index() - 1, EndOffset: first.FirstOffset(), Timestamp: -1}
-	if !query.Start.IsReachedBy(first.Tip()) || query.Start.IsReachedBy(predecessor) || len(query.TrimBatches(batches)) < len(batches) {
+	predecessor := event.LogPosition{Index: first.Index() - 1, EndOffset: first.FirstOffset(), Timestamp: -1}
+	if !query.Start.IsReachedBy(first.LogPosition()) || query.Start.IsReachedBy(predecessor) || len(query.TrimBatches(batches)) < len(batches) {
 		return fmt.Errorf("%w: %d batches from index %d do not match the query for %s", wire.ErrMalformed, len(batches), first.Index(), query.Start)
 	}
 	return nil

@@ -11,10 +11,10 @@ import (
 )
 
 func FuzzDecodeFeedFrame(f *testing.F) {
-	batch := buildBatch(f, event.Tip{}, 1, 2, 10)
+	batch := buildBatch(f, event.LogPosition{}, 1, 2, 10)
 	f.Add(uint8(kindBatches), []byte(batch))
 	f.Add(uint8(kindBatches), []byte{})
-	f.Add(uint8(kindPosition), encodeTip(batch.Tip()))
+	f.Add(uint8(kindPosition), encodeLogPosition(batch.LogPosition()))
 	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
 		_, batches, err := decodeFeedFrame(transport.Frame{Kind: transport.Kind(kind), Payload: payload})
 		if err == nil && transport.Kind(kind) == kindBatches && feedplan.CountBytes(batches) != len(payload) {
@@ -38,8 +38,8 @@ func FuzzDecodeFetchRequest(f *testing.F) {
 }
 
 func FuzzDecodeFetchReply(f *testing.F) {
-	batch := buildBatch(f, event.Tip{}, 1, 2, 10)
-	f.Add(bytes.Join(fetchReply{tip: batch.Tip(), batches: []event.Batch{batch}}.encode(), nil))
+	batch := buildBatch(f, event.LogPosition{}, 1, 2, 10)
+	f.Add(bytes.Join(fetchReply{logPosition: batch.LogPosition(), batches: []event.Batch{batch}}.encode(), nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		reply, err := decodeFetchReply(payload)
 		if err != nil {
@@ -52,8 +52,8 @@ func FuzzDecodeFetchReply(f *testing.F) {
 }
 
 func TestCheckSelectionRejectsOtherBatches(t *testing.T) {
-	first := buildBatch(t, event.Tip{Index: 4, EndOffset: 10}, 1, 2, 10)
-	batches := []event.Batch{first, buildBatch(t, first.Tip(), 1, 2, 10)}
+	first := buildBatch(t, event.LogPosition{Index: 4, EndOffset: 10}, 1, 2, 10)
+	batches := []event.Batch{first, buildBatch(t, first.LogPosition(), 1, 2, 10)}
 	for start, isValid := range map[feedplan.Position]bool{
 		feedplan.AtIndex(4): false, feedplan.AtIndex(5): true, feedplan.AtIndex(6): false,
 		feedplan.AtOffset(9): false, feedplan.AtOffset(11): true, feedplan.AtOffset(12): false,

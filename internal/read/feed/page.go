@@ -18,17 +18,17 @@ import (
 type offsetSpan struct{ from, end event.Offset }
 
 // readPage returns the batches of up to limit events, and the offset after those events.
-// from is below tip.EndOffset.
-func (l *Log) readPage(ctx context.Context, from event.Offset, limit int, tip event.Tip) ([]event.Batch, event.Offset, error) {
-	span := offsetSpan{from, min(from+event.Offset(limit), tip.EndOffset)}
+// from is below log position.EndOffset.
+func (l *Log) readPage(ctx context.Context, from event.Offset, limit int, logPosition event.LogPosition) ([]event.Batch, event.Offset, error) {
+	span := offsetSpan{from, min(from+event.Offset(limit), logPosition.EndOffset)}
 	batches, err := l.prefetcher.takeSpan(ctx, span)
 	if err != nil {
 		return nil, 0, err
 	}
 	batches = event.LimitUncompressedBytes(batches, uncompressedPageBytes)
-	nextOffset := min(span.end, feedplan.GetLastTip(batches).EndOffset)
+	nextOffset := min(span.end, feedplan.GetLastLogPosition(batches).EndOffset)
 	next := offsetSpan{nextOffset, nextOffset + event.Offset(limit)}
-	if limit > 1 && next.end <= tip.EndOffset && feedplan.CountBytes(batches) >= minPrefetchBytes && l.IsCold(next.from) {
+	if limit > 1 && next.end <= logPosition.EndOffset && feedplan.CountBytes(batches) >= minPrefetchBytes && l.IsCold(next.from) {
 		l.prefetcher.startSpan(ctx, next)
 	}
 	return batches, nextOffset, nil
@@ -87,12 +87,12 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 			break // The next page starts at the unreadable batch, and reports the error.
 		}
 		if err == nil && batches != nil {
-			err = feedplan.CheckContinuity(feedplan.GetLastTip(batches), part[0])
+			err = feedplan.CheckContinuity(feedplan.GetLastLogPosition(batches), part[0])
 		}
 		if err != nil {
 			return nil, err
 		}
-		last := feedplan.GetLastTip(part)
+		last := feedplan.GetLastLogPosition(part)
 		batches, byteCount = append(batches, part...), byteCount+feedplan.CountBytes(part)
 		query.Start, next = feedplan.AtIndex(last.Index+1), last.EndOffset
 		meanEventBytes := byteCount / int(next-batches[0].FirstOffset())

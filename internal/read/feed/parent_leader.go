@@ -53,16 +53,16 @@ func receiveFeedFrame(conn *transport.Conn, parentLeader *leaderHash) (transport
 	}
 }
 
-// verifyParentLeader returns nil if the batches through tip, from a proven parent that follows parentLeader, are this cluster's.
-func (l *Log) verifyParentLeader(ctx context.Context, parent service.Endpoint, parentLeader leaderHash, tip event.Tip) error {
+// verifyParentLeader returns nil if the batches through log position, from a proven parent that follows parentLeader, are this cluster's.
+func (l *Log) verifyParentLeader(ctx context.Context, parent service.Endpoint, parentLeader leaderHash, logPosition event.LogPosition) error {
 	if l.isLastLeader(parentLeader) {
 		return nil
 	}
 	// After an election the parent may know the new leader first. A confirmation waits for it.
-	if _, err := l.confirmIndex(ctx, tip.Index); err != nil || l.isLastLeader(parentLeader) {
+	if _, err := l.confirmIndex(ctx, logPosition.Index); err != nil || l.isLastLeader(parentLeader) {
 		return err
 	}
 	// The proof may rest on a leader that came and went unobserved, so the recorded one must not vouch for these batches.
 	l.lastLeaderHash.Store(0)
-	return l.verifyParent(ctx, parent, tip)
+	return l.verifyParent(ctx, parent, logPosition)
 }

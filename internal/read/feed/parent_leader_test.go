@@ -10,14 +10,14 @@ import (
 
 const firstLeaderHash, otherLeaderHash = 1, 2
 
-// requireForkRejected extends source beyond the idle cluster's tip.
+// requireForkRejected extends source beyond the idle cluster's log position.
 func requireForkRejected(t *testing.T, c *testCluster, follower, source *testMember) {
-	requireNoError(t, source.installBatches([]event.Batch{buildBatch(t, source.Tip(), 2, 1, 50)}))
+	requireNoError(t, source.installBatches([]event.Batch{buildBatch(t, source.LogPosition(), 2, 1, 50)}))
 	c.waitUntil("the follower accepts or rejects the fork", func() bool {
-		return follower.IsForeign(source.Endpoint) || follower.Tip().Index > c.getTip().Index
+		return follower.IsForeign(source.Endpoint) || follower.LogPosition().Index > c.getLogPosition().Index
 	})
-	if follower.Tip() != c.getTip() {
-		t.Errorf("the follower has batch %d, expected at most %d", follower.Tip().Index, c.getTip().Index)
+	if follower.LogPosition() != c.getLogPosition() {
+		t.Errorf("the follower has batch %d, expected at most %d", follower.LogPosition().Index, c.getLogPosition().Index)
 	}
 }
 

@@ -27,17 +27,17 @@ func (l *Log) Read(ctx context.Context, request service.ReadRequest) (service.Pa
 		return service.Page{}, err
 	}
 	read := l.beginRead(ctx, request)
-	tip, err := read.awaitAnswer(ctx)
+	logPosition, err := read.awaitAnswer(ctx)
 	from := request.From
 	if err == nil && !request.Since.IsZero() {
-		from, tip, err = read.resolveTimestamp(ctx, tip)
+		from, logPosition, err = read.resolveTimestamp(ctx, logPosition)
 	}
 	if err != nil {
 		return service.Page{}, err
 	}
-	page := service.Page{From: from, NextOffset: from, EndOffset: tip.EndOffset, EndTimestamp: tip.Timestamp, IsLeaderRead: read.IsLeaderRead}
-	if from < tip.EndOffset && !request.OmitsEvents {
-		if page.Batches, page.NextOffset, err = l.readPage(ctx, from, request.Limit, tip); err != nil {
+	page := service.Page{From: from, NextOffset: from, EndOffset: logPosition.EndOffset, EndTimestamp: logPosition.Timestamp, IsLeaderRead: read.IsLeaderRead}
+	if from < logPosition.EndOffset && !request.OmitsEvents {
+		if page.Batches, page.NextOffset, err = l.readPage(ctx, from, request.Limit, logPosition); err != nil {
 			return service.Page{}, l.convertReadError(err)
 		}
 	}
@@ -56,17 +56,17 @@ func (l *Log) beginRead(ctx context.Context, request service.ReadRequest) *pendi
 	if !request.Since.IsZero() {
 		read.Start = feedplan.AtTimestamp(event.Timestamp(request.Since.UnixNano()))
 	}
-	// The tip of an unsubscribed gateway advances only by confirmations. Without this one,
+	// The log position of an unsubscribed gateway advances only by confirmations. Without this one,
 	// its follower reads would return the same short page, and an old EndOffset with a full page.
 	l.mutex.Lock()
-	isReceiving, endOffset := l.isReceivingLocked(), l.view.Tip().EndOffset
-	isTipOld := clock.Now().Sub(max(l.confirmTime, l.refreshFailureTime)) >= feedplan.ConfirmInterval
+	isReceiving, endOffset := l.isReceivingLocked(), l.view.LogPosition().EndOffset
+	isLogPositionOld := clock.Now().Sub(max(l.confirmTime, l.refreshFailureTime)) >= feedplan.ConfirmInterval
 	l.mutex.Unlock()
 	hasFullPage := request.Since.IsZero() && endOffset >= max(request.From+event.Offset(request.Limit), request.MinEndOffset)
 	needsNewEnd := request.OmitsEvents && request.MinEndOffset == 0
-	if !isReceiving && (!hasFullPage || needsNewEnd || isTipOld) && !read.IsLeaderRead {
-		if tip, err := l.confirmCommitBy(ctx, now.Add(refreshTimeout)); err == nil {
-			read.Confirmed = &tip
+	if !isReceiving && (!hasFullPage || needsNewEnd || isLogPositionOld) && !read.IsLeaderRead {
+		if logPosition, err := l.confirmCommitBy(ctx, now.Add(refreshTimeout)); err == nil {
+			read.Confirmed = &logPosition
 		} else if ctx.Err() == nil {
 			l.mutex.Lock()
 			l.refreshFailureTime = clock.Now()
@@ -76,25 +76,25 @@ func (l *Log) beginRead(ctx context.Context, request service.ReadRequest) *pendi
 	return read
 }
 
-// awaitAnswer returns a tip with which the read may be answered, by an empty page if the tip
+// awaitAnswer returns a log position with which the read may be answered, by an empty page if the log position
 // does not reach Start.
-func (r *pendingRead) awaitAnswer(ctx context.Context) (event.Tip, error) {
+func (r *pendingRead) awaitAnswer(ctx context.Context) (event.LogPosition, error) {
 	l := r.log
 	for {
 		l.mutex.Lock()
-		step, tip, changed := l.view.DecideRead(r.Read), l.view.Tip(), l.watchViewLocked()
+		step, logPosition, changed := l.view.DecideRead(r.Read), l.view.LogPosition(), l.watchViewLocked()
 		l.mutex.Unlock()
 		var err error
 		switch step {
 		case feedplan.StepServe, feedplan.StepAnswerEmpty:
-			return tip, nil
+			return logPosition, nil
 		case feedplan.StepFail:
 			err = l.CheckDivergence()
 		case feedplan.StepConfirm:
 			err = r.confirmCommit(ctx)
-		case feedplan.StepAwaitTip:
+		case feedplan.StepAwaitLogPosition:
 			if err = r.awaitChange(ctx, changed, noTimeout); err != nil {
-				err = r.newLagError(tip)
+				err = r.newLagError(logPosition)
 			}
 		case feedplan.StepAwaitEvent:
 			if remaining := time.Until(r.waitEndTime); remaining <= 0 {
@@ -104,7 +104,7 @@ func (r *pendingRead) awaitAnswer(ctx context.Context) (event.Tip, error) {
 			}
 		}
 		if err != nil {
-			return event.Tip{}, err
+			return event.LogPosition{}, err
 		}
 	}
 }
@@ -115,35 +115,35 @@ func (r *pendingRead) confirmCommit(ctx context.Context) error {
 	if requestDeadline, ok := ctx.Deadline(); ok && !r.MayWait {
 		deadline = requestDeadline
 	}
-	tip, err := r.log.confirmCommitBy(ctx, deadline)
+	logPosition, err := r.log.confirmCommitBy(ctx, deadline)
 	if err != nil {
 		return r.newConfirmationError(err)
 	}
-	r.Confirmed = &tip
+	r.Confirmed = &logPosition
 	return nil
 }
 
-// resolveTimestamp converts a read by timestamp, which tip may answer, to a read by offset.
-func (r *pendingRead) resolveTimestamp(ctx context.Context, tip event.Tip) (event.Offset, event.Tip, error) {
-	if !r.Start.IsReachedBy(tip) {
-		return tip.EndOffset, tip, nil
+// resolveTimestamp converts a read by timestamp, which log position may answer, to a read by offset.
+func (r *pendingRead) resolveTimestamp(ctx context.Context, logPosition event.LogPosition) (event.Offset, event.LogPosition, error) {
+	if !r.Start.IsReachedBy(logPosition) {
+		return logPosition.EndOffset, logPosition, nil
 	}
 	batches, err := r.log.readForReader(ctx, fetchRequest{Query: feedplan.NewQuery(r.Start, 1)}, feedplan.IsolationTimeout)
 	if err != nil {
-		return 0, tip, r.log.convertReadError(err)
+		return 0, logPosition, r.log.convertReadError(err)
 	}
 	// That batch and its successors may have no events, so the read rules apply again.
 	from := batches[0].FirstOffset()
 	r.Start = feedplan.AtOffset(from)
-	tip, err = r.awaitAnswer(ctx)
-	return from, tip, err
+	logPosition, err = r.awaitAnswer(ctx)
+	return from, logPosition, err
 }
 
-func (r *pendingRead) newLagError(tip event.Tip) error {
+func (r *pendingRead) newLagError(logPosition event.LogPosition) error {
 	r.log.mutex.Lock()
-	required := max(r.MinEndOffset, r.log.view.GetConfirmedTip().EndOffset)
+	required := max(r.MinEndOffset, r.log.view.GetConfirmedLogPosition().EndOffset)
 	r.log.mutex.Unlock()
-	return problem.Errorf(problem.Lagging, "this member has not caught up: its end offset is %d, and the read needs %d; retry, or use another member", tip.EndOffset, required)
+	return problem.Errorf(problem.Lagging, "this member has not caught up: its end offset is %d, and the read needs %d; retry, or use another member", logPosition.EndOffset, required)
 }
 
 func (r *pendingRead) newConfirmationError(cause error) error {

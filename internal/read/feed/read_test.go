@@ -73,7 +73,7 @@ func TestCutOffMemberNeverDeniesAnOffset(t *testing.T) {
 	}
 }
 
-func TestRestartedVoterAnswersOnlyAtConfirmedTip(t *testing.T) {
+func TestRestartedVoterAnswersOnlyAtConfirmedLogPosition(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 1<<20)
 	c.commitBatches(10, 1, 50)
@@ -89,7 +89,7 @@ func TestReadWaitsForEventAndMinEndOffset(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1<<20)
 	for _, m := range c.startEachRole() {
-		end := c.getTip().EndOffset
+		end := c.getLogPosition().EndOffset
 		c.requirePage(m, service.ReadRequest{From: end, Limit: 9, Wait: 20 * time.Millisecond}, end, end)
 		for _, request := range []service.ReadRequest{{From: end, Limit: 9, Wait: time.Minute}, {From: end + 1, Limit: 9, MinEndOffset: end + 2}} {
 			committed := make(chan struct{})
@@ -116,7 +116,7 @@ func TestPagesCoverMixedBatchSizes(t *testing.T) {
 	c.commitBatches(2000, 1, 20)
 	c.commitBatches(3, 4, event.MaxEventBytes)
 	c.commitBatches(200, 35, 500)
-	end := c.getTip().EndOffset
+	end := c.getLogPosition().EndOffset
 	for _, m := range c.startEachRole() {
 		for from := event.Offset(0); from < end; {
 			page, err := m.Read(c.ctx, newLeaderRead(from))
@@ -209,7 +209,7 @@ func TestBlockedReadersDelayNoOtherReader(t *testing.T) {
 		}()
 		<-blocked
 	}
-	requireNoError(t, <-c.startTail(gateway, 0, c.getTip().EndOffset))
+	requireNoError(t, <-c.startTail(gateway, 0, c.getLogPosition().EndOffset))
 }
 
 func BenchmarkReplayThroughFollower(b *testing.B) {
@@ -218,7 +218,7 @@ func BenchmarkReplayThroughFollower(b *testing.B) {
 	follower := c.startMember(service.RoleFollower, "follower-1")
 	b.SetBytes(int64(feedplan.CountBytes(c.listCommitted())))
 	for b.Loop() {
-		requireNoError(b, <-c.startTail(follower, 0, c.getTip().EndOffset))
+		requireNoError(b, <-c.startTail(follower, 0, c.getLogPosition().EndOffset))
 	}
 }
 
@@ -232,7 +232,7 @@ func TestReadThatOmitsEventsNeedsNoColdBatchAndHasTheCurrentEnd(t *testing.T) {
 		c.waitUntil("the gateway reports the new end", func() bool {
 			page, err := gateway.Read(c.ctx, service.ReadRequest{Limit: 1, Consistency: service.ConsistencyFollower, OmitsEvents: true})
 			requireNoError(t, err)
-			return page.NextOffset == 0 && page.EndOffset == c.getTip().EndOffset
+			return page.NextOffset == 0 && page.EndOffset == c.getLogPosition().EndOffset
 		})
 	}
 }

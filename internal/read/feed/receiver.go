@@ -35,14 +35,14 @@ func (r *receiver) setStandby(conn *transport.Conn) {
 	r.standby = conn
 }
 
-// convertToFeed makes r serve candidate from tip on, if r is a standby at the same source.
-func (r *receiver) convertToFeed(candidate feedplan.Subscription, tip event.Tip) (isConverted bool) {
+// convertToFeed makes r serve candidate from log position on, if r is a standby at the same source.
+func (r *receiver) convertToFeed(candidate feedplan.Subscription, logPosition event.LogPosition) (isConverted bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.isWatch || r.standby == nil || r.subscription.Source != candidate.Source {
 		return false
 	}
 	r.subscription, r.isWatch = candidate, false
-	_ = r.standby.Send(kindSubscribe, encodeTip(tip)) // The goroutine reports a closed connection.
+	_ = r.standby.Send(kindSubscribe, encodeLogPosition(logPosition)) // The goroutine reports a closed connection.
 	return true
 }

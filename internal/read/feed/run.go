@@ -15,7 +15,7 @@ import (
 
 // Run keeps the Log current until ctx ends. A follower always follows the log, and a voter or a gateway
 // while a reader waits for new events. Otherwise a voter confirms the end of the log once, and a gateway
-// every idleConfirmInterval, so that both have a recent tip for follower reads when the quorum is lost.
+// every idleConfirmInterval, so that both have a recent log position for follower reads when the quorum is lost.
 func (l *Log) Run(ctx context.Context) {
 	defer l.fetcher.pool.closeIdle()
 	for ctx.Err() == nil {
@@ -30,7 +30,7 @@ func (l *Log) Run(ctx context.Context) {
 			notify.Wait(ctx, l.confirmSignal)
 		default:
 			if notify.WaitWithTimeout(ctx, l.confirmSignal, idleConfirmInterval); !l.mustFollow() {
-				_, _ = l.confirmCommitBy(ctx, time.Now().Add(feedplan.ConfirmInterval)) // A failure keeps the previous tip.
+				_, _ = l.confirmCommitBy(ctx, time.Now().Add(feedplan.ConfirmInterval)) // A failure keeps the previous log position.
 			}
 		}
 	}
@@ -63,28 +63,28 @@ func (l *Log) followLog(ctx context.Context) {
 	}
 }
 
-// confirmCommitBy returns a tip that covers everything committed before the call.
-func (l *Log) confirmCommitBy(ctx context.Context, deadline time.Time) (event.Tip, error) {
+// confirmCommitBy returns a log position that covers everything committed before the call.
+func (l *Log) confirmCommitBy(ctx context.Context, deadline time.Time) (event.LogPosition, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	previous, startTime := l.Tip(), clock.Now()
-	tip, err := l.config.Confirmer.ConfirmCommit(ctx)
+	previous, startTime := l.LogPosition(), clock.Now()
+	logPosition, err := l.config.Confirmer.ConfirmCommit(ctx)
 	if err != nil {
-		return event.Tip{}, err
+		return event.LogPosition{}, err
 	}
-	// The checksum of such a tip may have left the memory, and nothing else would contradict it.
-	if tip.Index < previous.Index {
-		return event.Tip{}, fmt.Errorf("this member has committed batch %d, but the leader's log ends at %d, so they hold different histories", previous.Index, tip.Index)
+	// The checksum of such a log position may have left the memory, and nothing else would contradict it.
+	if logPosition.Index < previous.Index {
+		return event.LogPosition{}, fmt.Errorf("this member has committed batch %d, but the leader's log ends at %d, so they hold different histories", previous.Index, logPosition.Index)
 	}
 	l.updateView(func(now clock.Instant) {
 		l.confirmTime, l.confirmStartTime = now, startTime
-		l.view.RecordConfirmedTip(now, tip)
+		l.view.RecordConfirmedLogPosition(now, logPosition)
 		if !l.isReceivingLocked() {
 			l.view.SkipToConfirmed(now)
 		}
 	})
 	l.selectSignal.Notify()
-	return tip, nil
+	return logPosition, nil
 }
 
 // isReceivingLocked reports whether new batches arrive by themselves. The caller holds the mutex.

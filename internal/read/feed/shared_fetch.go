@@ -13,7 +13,7 @@ import (
 )
 
 // sharedFetcher lets readers at nearby positions use one transfer from other members. After a
-// follower has skipped to the tip, each of its readers would otherwise fetch the whole gap.
+// follower has skipped to the log position, each of its readers would otherwise fetch the whole gap.
 // See journal/reader-convergence.md.
 type sharedFetcher struct {
 	fetchBatches func(context.Context, fetchRequest) ([]event.Batch, error)
@@ -124,15 +124,15 @@ func countChargedBytes(batches []event.Batch) int {
 // which batch is the first.
 func (f *sharedFetch) selectBatches(query feedplan.Query) []event.Batch {
 	batches := f.batches
-	if batches == nil || !query.Start.IsReachedBy(feedplan.GetLastTip(batches)) {
+	if batches == nil || !query.Start.IsReachedBy(feedplan.GetLastLogPosition(batches)) {
 		return nil
 	}
 	// The predecessor's timestamp is unknown, and may equal that of first.
 	first := batches[0]
-	predecessor := event.Tip{Index: first.Index() - 1, EndOffset: first.FirstOffset(), Timestamp: first.Timestamp()}
+	predecessor := event.LogPosition{Index: first.Index() - 1, EndOffset: first.FirstOffset(), Timestamp: first.Timestamp()}
 	if query.Start != f.query.Start && query.Start.IsReachedBy(predecessor) {
 		return nil
 	}
-	startIndex := slices.IndexFunc(batches, func(batch event.Batch) bool { return query.Start.IsReachedBy(batch.Tip()) })
+	startIndex := slices.IndexFunc(batches, func(batch event.Batch) bool { return query.Start.IsReachedBy(batch.LogPosition()) })
 	return slices.Clone(query.TrimBatches(batches[startIndex:]))
 }

@@ -25,11 +25,11 @@ type sharedFetchFixture struct {
 
 func newSharedFetchFixture(t *testing.T, batchCount int) *sharedFetchFixture {
 	f := &sharedFetchFixture{}
-	var tip event.Tip
+	var logPosition event.LogPosition
 	for i := range batchCount {
-		batch := buildBatch(t, tip, 1, 2, 1000+i*7919%20_000)
+		batch := buildBatch(t, logPosition, 1, 2, 1000+i*7919%20_000)
 		f.store.appendBatches([]event.Batch{batch})
-		tip = batch.Tip()
+		logPosition = batch.LogPosition()
 	}
 	f.maxBytes = coldBatchBytes
 	f.fetchBatches = func(ctx context.Context, request fetchRequest) ([]event.Batch, error) {
@@ -75,7 +75,7 @@ func TestNearbyReplaysShareTheirFetches(t *testing.T) {
 		var readers sync.WaitGroup
 		for i := range 8 {
 			readers.Go(func() {
-				reassembler := feedplan.NewReassembler(log[3*i].Tip(), event.Index(len(log)), 2<<20)
+				reassembler := feedplan.NewReassembler(log[3*i].LogPosition(), event.Index(len(log)), 2<<20)
 				if err := streamBatches(t.Context(), reassembler, f.readQuery, func([]event.Batch) error { return nil }); err != nil {
 					t.Error(err)
 				}

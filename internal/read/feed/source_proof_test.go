@@ -23,8 +23,8 @@ func (c *testCluster) startFork(name string, sharedCount, batchCount int) *testM
 	defer func() { c.startsCutOff = false }()
 	fork := c.startMember(service.RoleVoter, name)
 	requireNoError(c.tb, fork.installBatches(c.listCommitted()[:sharedCount]))
-	for int(fork.Tip().Index) < batchCount {
-		requireNoError(c.tb, fork.installBatches([]event.Batch{buildBatch(c.tb, fork.Tip(), 2, 1, 50)}))
+	for int(fork.LogPosition().Index) < batchCount {
+		requireNoError(c.tb, fork.installBatches([]event.Batch{buildBatch(c.tb, fork.LogPosition(), 2, 1, 50)}))
 	}
 	return fork
 }
@@ -84,7 +84,7 @@ func TestForkServesNoRead(t *testing.T) {
 		fork.isCutOff.Store(false)
 		// A shorter log waits for the confirmed position, and a longer one contradicts it.
 		expected := problem.Lagging
-		if fork.Tip().Index > ownBatchCount {
+		if fork.LogPosition().Index > ownBatchCount {
 			expected = problem.NoQuorum
 		}
 		c.requireReadError(fork, newLeaderRead(sharedBatchCount+5), expected)
@@ -96,9 +96,9 @@ func TestForkCannotContaminateCatchUp(t *testing.T) {
 	runWithForks(t, func(t *testing.T, c *testCluster, fork *testMember) {
 		empty := c.startReaderOfFork(service.RoleVoter, "voter-3", func(empty *testMember) {
 			empty.isCutOff.Store(true)
-			requireNoError(t, empty.CatchUp(c.ctx, event.Tip{}, c.getTip, isNeverUrgent, empty.installBatches))
-			if empty.Tip() != c.getTip() {
-				t.Fatalf("the tip is %+v, expected %+v", empty.Tip(), c.getTip())
+			requireNoError(t, empty.CatchUp(c.ctx, event.LogPosition{}, c.getLogPosition, isNeverUrgent, empty.installBatches))
+			if empty.LogPosition() != c.getLogPosition() {
+				t.Fatalf("the tip is %+v, expected %+v", empty.LogPosition(), c.getLogPosition())
 			}
 		})
 		requireWarningAbout(t, empty, fork)
@@ -108,7 +108,7 @@ func TestForkCannotContaminateCatchUp(t *testing.T) {
 func TestVerifySourceAcceptsOnlyThisHistory(t *testing.T) {
 	runWithForks(t, func(t *testing.T, c *testCluster, fork *testMember) {
 		lagging, empty := c.startFork("voter-3", ownBatchCount/2, 0), c.startMember(service.RoleVoter, "voter-4")
-		getAnchor := func(context.Context, event.Index) (event.Tip, error) { return c.getTip(), nil }
+		getAnchor := func(context.Context, event.Index) (event.LogPosition, error) { return c.getLogPosition(), nil }
 		requireNoError(t, empty.VerifySource(c.ctx, c.replicas[0].Endpoint, getAnchor))
 		requireNoError(t, empty.VerifySource(c.ctx, lagging.Endpoint, getAnchor))
 		if err := empty.VerifySource(c.ctx, fork.Endpoint, getAnchor); !errors.Is(err, feedplan.ErrHistoryMismatch) && !errors.Is(err, errUnproven) {
@@ -139,10 +139,12 @@ func TestUnprovenWatchDeliversNoBatchOfAFork(t *testing.T) {
 	c.waitForChildCounts(c.replicas, 0, 1, 0)
 	count := follower.confirmationCount.Load()
 	c.waitUntil("three more confirmations", func() bool { return follower.confirmationCount.Load() >= count+3 })
-	requireNoError(t, watched.installBatches([]event.Batch{buildBatch(t, watched.Tip(), 2, 1, 50)}))
-	c.waitUntil("the follower accepts or rejects the fork", func() bool { return follower.IsForeign(watched.Endpoint) || follower.Tip() != c.getTip() })
-	if actual := follower.Tip(); actual != c.getTip() {
-		t.Errorf("the follower has batch %d, expected %d", actual.Index, c.getTip().Index)
+	requireNoError(t, watched.installBatches([]event.Batch{buildBatch(t, watched.LogPosition(), 2, 1, 50)}))
+	c.waitUntil("the follower accepts or rejects the fork", func() bool {
+		return follower.IsForeign(watched.Endpoint) || follower.LogPosition() != c.getLogPosition()
+	})
+	if actual := follower.LogPosition(); actual != c.getLogPosition() {
+		t.Errorf("the follower has batch %d, expected %d", actual.Index, c.getLogPosition().Index)
 	}
 }
 

@@ -16,9 +16,9 @@ import (
 // Store is a member's batches on disk, as in segment.Log and segment.Cache. It is safe for
 // concurrent use. After any error the Log reads from other members; its owner reports damage.
 type Store interface {
-	// ReadInto returns the first batch whose tip satisfies isReached, and any number of its successors
+	// ReadInto returns the first batch whose log position satisfies isReached, and any number of its successors
 	// within through and maxBytes. They are verified, and may alias buffer, which may be nil.
-	ReadInto(buffer []byte, isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error)
+	ReadInto(buffer []byte, isReached func(event.LogPosition) bool, through event.Index, maxBytes int) ([]event.Batch, error)
 }
 
 // storeReader reads a Store on goroutines of its own, so that callers can leave a stalled read.

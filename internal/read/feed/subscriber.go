@@ -28,7 +28,7 @@ func (l *Log) followParents(ctx context.Context) {
 	l.updateView(func(clock.Instant) { l.isSubscribed = true })
 	defer l.updateView(func(now clock.Instant) {
 		l.isSubscribed = false
-		// A read may be waiting for a confirmed tip that no feed will now deliver.
+		// A read may be waiting for a confirmed log position that no feed will now deliver.
 		l.view.SkipToConfirmed(now)
 		l.view.ReleaseMemory()
 	})
@@ -48,7 +48,7 @@ func (l *Log) followParents(ctx context.Context) {
 		selection := s.selectParents()
 		if candidate := selection.Candidate; candidate.ID != 0 && receiverByID[candidate.ID] == nil {
 			for id, watching := range receiverByID {
-				if watching.convertToFeed(candidate, l.Tip()) {
+				if watching.convertToFeed(candidate, l.LogPosition()) {
 					receiverByID[candidate.ID] = watching
 					delete(receiverByID, id)
 					break
@@ -77,7 +77,7 @@ func (s *subscriber) selectParents() feedplan.Selection {
 	l := s.log
 	topology, leadership := l.getTopology(), l.config.GetLeadership()
 	l.mutex.Lock()
-	progress := feedplan.Progress{TipIndex: l.view.Tip().Index, CommitIndex: max(l.view.GetConfirmedTip().Index, leadership.Commit.Index), ConfirmTime: l.confirmTime}
+	progress := feedplan.Progress{LogPositionIndex: l.view.LogPosition().Index, CommitIndex: max(l.view.GetConfirmedLogPosition().Index, leadership.Commit.Index), ConfirmTime: l.confirmTime}
 	l.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -97,7 +97,7 @@ func (s *subscriber) runReceiver(ctx context.Context, r *receiver) {
 			stopCancellation := context.AfterFunc(ctx, conn.Abort)
 			if isWatch {
 				err = s.receiveReports(ctx, conn, r)
-			} else if err = conn.Send(kindSubscribe, encodeTip(s.log.Tip())); err == nil {
+			} else if err = conn.Send(kindSubscribe, encodeLogPosition(s.log.LogPosition())); err == nil {
 				err = s.receiveFeed(ctx, conn, subscription, false)
 			}
 			r.setStandby(nil)
@@ -114,9 +114,9 @@ func (s *subscriber) runReceiver(ctx context.Context, r *receiver) {
 }
 
 func (s *subscriber) observeFrame(id uint64, sourceIndex event.Index, hasBatches bool) (mustSelect bool) {
-	tip := s.log.Tip()
+	logPosition := s.log.LogPosition()
 	s.mutex.Lock()
-	mustSelect = s.selector.ObserveFrame(clock.Now(), id, sourceIndex, tip.Index, hasBatches)
+	mustSelect = s.selector.ObserveFrame(clock.Now(), id, sourceIndex, logPosition.Index, hasBatches)
 	s.mutex.Unlock()
 	if mustSelect {
 		s.log.selectSignal.Notify()
@@ -144,22 +144,22 @@ func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, r
 		if frame.Kind != kindPosition {
 			return newKindError(frame.Kind)
 		}
-		tip, _, err := decodeFeedFrame(frame)
+		logPosition, _, err := decodeFeedFrame(frame)
 		if err == nil {
-			err = s.log.checkTip(tip)
+			err = s.log.checkLogPosition(logPosition)
 		}
 		if err != nil {
 			return err
 		}
 		// A feed starts with a position too, so the conversion is seen before any batch.
 		if subscription, isWatch := r.getSubscription(); !isWatch {
-			s.observeFrame(subscription.ID, tip.Index, false)
+			s.observeFrame(subscription.ID, logPosition.Index, false)
 			return s.receiveFeed(ctx, conn, subscription, true)
 		}
-		if s.log.proveWatch(&proof, tip) {
+		if s.log.proveWatch(&proof, logPosition) {
 			r.setStandby(conn)
 		}
-		s.observeFrame(watch.ID, tip.Index, false)
+		s.observeFrame(watch.ID, logPosition.Index, false)
 	}
 }
 
@@ -169,13 +169,13 @@ func (s *subscriber) pollPositions(ctx context.Context, watch feedplan.Subscript
 		if result.err != nil {
 			return result.err
 		}
-		s.observeFrame(watch.ID, result.tip.Index, false)
+		s.observeFrame(watch.ID, result.logPosition.Index, false)
 		notify.Sleep(ctx, pollInterval)
 	}
 	return ctx.Err()
 }
 
-// receiveFeed serves one connection. It returns nil after it has skipped to a tip from which
+// receiveFeed serves one connection. It returns nil after it has skipped to a log position from which
 // the same source can continue. Unless isVerified, the first frame needs a proof.
 func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subscription feedplan.Subscription, isVerified bool) error {
 	var parentLeader leaderHash
@@ -184,14 +184,14 @@ func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subs
 		if err != nil {
 			return err
 		}
-		tip, batches, err := decodeFeedFrame(frame)
+		logPosition, batches, err := decodeFeedFrame(frame)
 		if err != nil {
 			return err
 		}
 		if !isVerified {
-			err = l.verifyParent(ctx, subscription.Source, tip)
+			err = l.verifyParent(ctx, subscription.Source, logPosition)
 		} else if batches != nil && conn.Version() >= wire.Version2 {
-			err = l.verifyParentLeader(ctx, subscription.Source, parentLeader, tip)
+			err = l.verifyParentLeader(ctx, subscription.Source, parentLeader, logPosition)
 		}
 		if err != nil {
 			return err
@@ -202,25 +202,25 @@ func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subs
 		case kindPosition:
 			// Only the leader can tell an idle log from a parent that is partitioned.
 			l.confirmSignal.Notify()
-			err = l.checkTip(tip)
+			err = l.checkLogPosition(logPosition)
 		case kindEvicted:
-			return l.skipEvicted(ctx, tip.Index)
+			return l.skipEvicted(ctx, logPosition.Index)
 		default:
 			err = newKindError(frame.Kind)
 		}
 		if err != nil {
 			return err
 		}
-		if s.observeFrame(subscription.ID, tip.Index, batches != nil) && !isVerified {
+		if s.observeFrame(subscription.ID, logPosition.Index, batches != nil) && !isVerified {
 			l.recordSourceResult(subscription.Source, nil)
 		}
 	}
 }
 
-// skipEvicted moves the tip to evictedIndex or later. The checksum chain cannot be verified across the
-// gap, so the new tip comes from the leader and not from the parent.
+// skipEvicted moves the log position to evictedIndex or later. The checksum chain cannot be verified across the
+// gap, so the new log position comes from the leader and not from the parent.
 func (l *Log) skipEvicted(ctx context.Context, evictedIndex event.Index) error {
-	if l.Tip().Index >= evictedIndex {
+	if l.LogPosition().Index >= evictedIndex {
 		return nil
 	}
 	if _, err := l.confirmAtLeast(ctx, evictedIndex); err != nil {

@@ -130,7 +130,7 @@ func TestForeignHistoryIsNeverServed(t *testing.T) {
 			foreign := c.startMember(service.RoleVoter, "voter-2")
 			c.startsCutOff = false
 			for range 5 {
-				requireNoError(t, foreign.installBatches([]event.Batch{buildBatch(t, foreign.Tip(), 7, 1, 50)}))
+				requireNoError(t, foreign.installBatches([]event.Batch{buildBatch(t, foreign.LogPosition(), 7, 1, 50)}))
 			}
 			c.clusterID[0] ^= idMask
 			follower := c.startMember(service.RoleFollower, "follower-1")
@@ -187,18 +187,18 @@ func TestWatchIsProvenOnlyByBatchCommittedAfterItsStart(t *testing.T) {
 	confirmCommit()
 	c.commitBatches(1, 1, 50)
 	proof := watchProof{connectTime: clock.Now()}
-	requireProven := func(description string, reported event.Tip, expected bool) {
+	requireProven := func(description string, reported event.LogPosition, expected bool) {
 		t.Helper()
 		if isProven := member.proveWatch(&proof, reported); isProven != expected {
 			t.Fatalf("after %s isProven is %t, expected %t", description, isProven, expected)
 		}
 	}
-	requireProven("a batch that follows an earlier confirmation", c.getTip(), false)
+	requireProven("a batch that follows an earlier confirmation", c.getLogPosition(), false)
 	confirmCommit()
-	requireProven("the confirmed batch", c.getTip(), false)
-	forked := buildBatch(t, c.getTip(), 7, 1, 50).Tip()
+	requireProven("the confirmed batch", c.getLogPosition(), false)
+	forked := buildBatch(t, c.getLogPosition(), 7, 1, 50).LogPosition()
 	requireProven("a batch that the member lacks", forked, false)
 	c.commitBatches(1, 1, 50)
 	requireProven("a forked batch", forked, false)
-	requireProven("a new batch of the cluster", c.getTip(), true)
+	requireProven("a new batch of the cluster", c.getLogPosition(), true)
 }

@@ -14,8 +14,8 @@ type tailReader struct {
 	waiter
 	deliver func(service.Page) error
 	next    event.Offset
-	// last is the tip of the last batch read. Its Index is 0 before the first.
-	last         event.Tip
+	// last is the log position of the last batch read. Its Index is 0 before the first.
+	last         event.LogPosition
 	deliveryTime time.Time
 	// deliveryError distinguishes the errors of deliver from those of the log.
 	deliveryError error
@@ -55,7 +55,7 @@ func (r *tailReader) advancePosition(ctx context.Context) error {
 	case memory.batches != nil:
 		err = r.deliverBatches(memory.batches)
 	case memory.changed == nil:
-		err = r.replayColdBatches(ctx, query, memory.tip.Index)
+		err = r.replayColdBatches(ctx, query, memory.logPosition.Index)
 	case time.Since(r.deliveryTime) >= idlePageInterval:
 		return r.deliverPage(nil, r.next)
 	default:
@@ -97,15 +97,15 @@ func (r *tailReader) deliverBatches(batches []event.Batch) error {
 			return err
 		}
 	}
-	if r.last = feedplan.GetLastTip(batches); r.last.EndOffset == r.next {
+	if r.last = feedplan.GetLastLogPosition(batches); r.last.EndOffset == r.next {
 		return nil
 	}
 	return r.deliverPage(batches, r.last.EndOffset)
 }
 
 func (r *tailReader) deliverPage(batches []event.Batch, nextOffset event.Offset) error {
-	tip := r.log.Tip()
-	r.deliveryError = r.deliver(service.Page{Batches: batches, From: r.next, NextOffset: nextOffset, EndOffset: tip.EndOffset, EndTimestamp: tip.Timestamp})
+	logPosition := r.log.LogPosition()
+	r.deliveryError = r.deliver(service.Page{Batches: batches, From: r.next, NextOffset: nextOffset, EndOffset: logPosition.EndOffset, EndTimestamp: logPosition.Timestamp})
 	r.next, r.deliveryTime = nextOffset, time.Now()
 	return r.deliveryError
 }

@@ -97,7 +97,7 @@ func (x *Index) verifyRun(ctx context.Context, stored *run, isProven bool) error
 	var expected runID
 	if isProven {
 		expected = stored.runID
-	} else if stored.getEnd() <= x.log.Tip().EndOffset {
+	} else if stored.getEnd() <= x.log.LogPosition().EndOffset {
 		var err error
 		if expected, err = x.identifyRun(ctx, stored.offsetRange); err != nil {
 			return err
@@ -145,7 +145,7 @@ func (x *Index) fillGap(ctx context.Context, gap offsetRange) error {
 func (x *Index) obtainRun(ctx context.Context, offset event.Offset) (isObtained bool) {
 	for level := range slices.Backward(x.levelBits) {
 		covered := x.findRange(level, offset)
-		if covered.getEnd() > x.log.Tip().EndOffset {
+		if covered.getEnd() > x.log.LogPosition().EndOffset {
 			continue
 		}
 		id, err := x.identifyRun(ctx, covered)

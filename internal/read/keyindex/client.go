@@ -32,16 +32,16 @@ func newClient(log *feed.Log, runLayout layout) *Client {
 
 // FindCandidates implements service.KeyIndex.
 func (c *Client) FindCandidates(ctx context.Context, key []byte, from event.Offset, limit int) (service.Candidates, error) {
-	return findCandidates(c.log.Tip(), key, from, limit, func(request lookupRequest) result { return c.askFollowers(ctx, request) }), nil
+	return findCandidates(c.log.LogPosition(), key, from, limit, func(request lookupRequest) result { return c.askFollowers(ctx, request) }), nil
 }
 
-// findCandidates converts the result of search for the log that ends at tip.
-func findCandidates(tip event.Tip, key []byte, from event.Offset, limit int, search func(lookupRequest) result) service.Candidates {
+// findCandidates converts the result of search for the log that ends at log position.
+func findCandidates(logPosition event.LogPosition, key []byte, from event.Offset, limit int, search func(lookupRequest) result) service.Candidates {
 	// Events with an empty key are not indexed.
-	if len(key) == 0 || from >= tip.EndOffset {
+	if len(key) == 0 || from >= logPosition.EndOffset {
 		return service.Candidates{End: from}
 	}
-	found := search(newLookupRequest(tip, entry{hashKey(key), from}, limit))
+	found := search(newLookupRequest(logPosition, entry{hashKey(key), from}, limit))
 	candidates := service.Candidates{End: found.end}
 	for _, offset := range found.offsets {
 		candidates.Spans = append(candidates.Spans, service.OffsetSpan{From: offset, End: offset + 1})

@@ -144,7 +144,9 @@ func (c *testCluster) addMember(added *testMember) {
 	slices.SortFunc(c.members, func(a, b *testMember) int { return strings.Compare(a.Name, b.Name) })
 }
 
-func (m *testMember) ConfirmCommit(context.Context) (event.Tip, error) { return m.log.Tip(), nil }
+func (m *testMember) ConfirmCommit(context.Context) (event.LogPosition, error) {
+	return m.log.LogPosition(), nil
+}
 
 func (c *testCluster) startMember(role service.Role, name string, newHandler func(*testMember) transport.Handler) *testMember {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -198,14 +200,16 @@ func (c *testCluster) startFollower(name string, disk *vfs.Memory, maxBytes int6
 	return follower
 }
 
-func (c *testCluster) getEndOffset() event.Offset { return segmenttest.GetTip(c.batches).EndOffset }
+func (c *testCluster) getEndOffset() event.Offset {
+	return segmenttest.GetLogPosition(c.batches).EndOffset
+}
 
 // commitBatch commits one event for each of keys. An empty key is none.
 func (c *testCluster) commitBatch(keys ...string) {
-	tip := segmenttest.GetTip(c.batches)
-	draft := event.Draft{Term: 1, CommitIndex: tip.Index}
+	logPosition := segmenttest.GetLogPosition(c.batches)
+	draft := event.UnencodedBatch{Term: 1, CommitIndex: logPosition.Index}
 	for i, key := range keys {
-		offset, added := tip.EndOffset+event.Offset(i), event.Event{Data: []byte("a scan that compresses well")}
+		offset, added := logPosition.EndOffset+event.Offset(i), event.Event{Data: []byte("a scan that compresses well")}
 		if key != "" {
 			added.Key, c.offsetsByKey[key] = []byte(key), append(c.offsetsByKey[key], offset)
 		}
@@ -213,7 +217,7 @@ func (c *testCluster) commitBatch(keys ...string) {
 		requireNoError(c.t, err)
 		draft.Appends = append(draft.Appends, request)
 	}
-	batch := draft.Encode(event.CodecZstd).AttachTo(tip)
+	batch := draft.Encode(event.CodecZstd).AttachTo(logPosition)
 	c.batches = append(c.batches, batch)
 	for _, m := range c.listMembers() {
 		m.log.Publish([]event.Batch{batch})

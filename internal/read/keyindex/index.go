@@ -81,7 +81,7 @@ func newIndex(config Config, runLayout layout) *Index {
 
 // Run builds the index until ctx ends. A failure becomes a warning of GetStatus, and is retried.
 func (x *Index) Run(ctx context.Context) {
-	// The first tip comes from the leader, so a run beyond it is from another history.
+	// The first log position comes from the leader, so a run beyond it is from another history.
 	if x.log.WaitForIndex(ctx, 1) != nil {
 		return
 	}
@@ -92,7 +92,7 @@ func (x *Index) Run(ctx context.Context) {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	live := newTable(x.findRange(0, x.log.Tip().EndOffset))
+	live := newTable(x.findRange(0, x.log.LogPosition().EndOffset))
 	x.addTable(live)
 	tasks.Go(func() { x.followLog(ctx, live) })
 	tasks.Go(func() {
@@ -138,7 +138,7 @@ func (x *Index) recordResult(ctx context.Context, task string, err error) error 
 
 // FindCandidates implements service.KeyIndex. It asks other followers for a range that this one lacks.
 func (x *Index) FindCandidates(ctx context.Context, key []byte, from event.Offset, limit int) (service.Candidates, error) {
-	return findCandidates(x.log.Tip(), key, from, limit, func(request lookupRequest) result {
+	return findCandidates(x.log.LogPosition(), key, from, limit, func(request lookupRequest) result {
 		found := x.searchParts(ctx, request.query)
 		// The other followers are no further with the newest events.
 		if tables := x.listTables(); found.end > from || len(tables) > 0 && from >= tables[len(tables)-1].first {

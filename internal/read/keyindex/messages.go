@@ -13,7 +13,7 @@ import (
 // transport.ChannelKeyIndex carries one request and its reply at a time.
 //
 //	request     to        payload                                      payload of kindResult
-//	kindLookup  follower  anchor tip | hash u64 | from | limit         end | count | offset differences
+//	kindLookup  follower  anchor log position | hash u64 | from | limit         end | count | offset differences
 //	kindRead    follower  span, of its disk                            the pages
 //	kindRead    voter     span, of the archive                         the pages
 //	kindWrite   voter     span of one chunk | the pages                none
@@ -64,14 +64,14 @@ func newKindError(kind transport.Kind) error {
 	return fmt.Errorf("%w: this member does not serve requests of kind %d", wire.ErrMalformed, kind)
 }
 
-// lookupRequest is a query that ends with anchor, a tip that the requesting member knows to be
+// lookupRequest is a query that ends with anchor, a log position that the requesting member knows to be
 // committed. A follower that holds the anchor has the same log before it.
 type lookupRequest struct {
 	query
-	anchor event.Tip
+	anchor event.LogPosition
 }
 
-func newLookupRequest(anchor event.Tip, start entry, limit int) lookupRequest {
+func newLookupRequest(anchor event.LogPosition, start entry, limit int) lookupRequest {
 	return lookupRequest{query{start: start, end: anchor.EndOffset, limit: min(max(limit, 1), maxCandidates)}, anchor}
 }
 
@@ -86,7 +86,7 @@ func (r lookupRequest) encode() []byte {
 
 func decodeLookupRequest(payload []byte) (lookupRequest, error) {
 	decoder := wire.NewDecoder(payload)
-	anchor, start := event.DecodeTip(decoder), entry{hash: keyHash(decoder.ReadUint64()), offset: event.Offset(decoder.ReadUvarint())}
+	anchor, start := event.DecodeLogPosition(decoder), entry{hash: keyHash(decoder.ReadUint64()), offset: event.Offset(decoder.ReadUvarint())}
 	return newLookupRequest(anchor, start, int(decoder.ReadUvarint())), decoder.Finish()
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzDecodeMessages(f *testing.F) {
-	request := newLookupRequest(event.Tip{Index: 3, Checksum: 4, EndOffset: 100}, entry{hash: 5, offset: 6}, 2)
+	request := newLookupRequest(event.LogPosition{Index: 3, Checksum: 4, EndOffset: 100}, entry{hash: 5, offset: 6}, 2)
 	f.Add(request.encode())
 	f.Add(result{offsets: []event.Offset{6, 99}, end: 100}.encode())
 	f.Add(result{offsets: []event.Offset{7, 7}, end: 100}.encode())

@@ -48,7 +48,7 @@ func (w *runWriter) removeTemporaryFiles() {
 // writePages waits for the turn of step, and so paces the merge or the copy that produces the pages.
 func (w *runWriter) writePages(ctx context.Context, step background.Step, kind fileKind, firstPage int, pages []byte) error {
 	step.ByteCount = len(pages)
-	if err := w.scheduler.WaitForTurn(ctx, step); err != nil {
+	if err := w.scheduler.WaitForBudget(ctx, step); err != nil {
 		return err
 	}
 	if w.files[kind] == nil {

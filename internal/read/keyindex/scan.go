@@ -24,7 +24,7 @@ func (x *Index) followLog(ctx context.Context, live *table) {
 	defer flush.Wait()
 	for startTime := time.Now(); ctx.Err() == nil; {
 		// A range that cannot be read becomes a gap once the log has passed it.
-		if x.fillTable(ctx, live) != nil && (ctx.Err() != nil || x.log.Tip().EndOffset < live.getEnd()) {
+		if x.fillTable(ctx, live) != nil && (ctx.Err() != nil || x.log.LogPosition().EndOffset < live.getEnd()) {
 			notify.Sleep(ctx, pollInterval)
 			continue
 		}
@@ -34,7 +34,7 @@ func (x *Index) followLog(ctx context.Context, live *table) {
 		flush.Wait()
 		previous, next := live, x.findRange(0, live.getEnd())
 		// After a partition, the other followers have the missed ranges, and fillGaps copies them.
-		if newest := x.findRange(0, x.log.Tip().EndOffset); newest.first > next.getEnd() && x.log.IsCold(next.first) {
+		if newest := x.findRange(0, x.log.LogPosition().EndOffset); newest.first > next.getEnd() && x.log.IsCold(next.first) {
 			next = newest
 		}
 		live = newTable(next)
@@ -60,7 +60,7 @@ func (x *Index) fillTable(ctx context.Context, filled *table) error {
 			}
 		}
 		if x.log.IsCold(page.NextOffset) {
-			return x.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassKeyIndexScan, ByteCount: page.CountUncompressedBytes()})
+			return x.scheduler.WaitForBudget(ctx, background.Step{Class: background.ClassKeyIndexScan, ByteCount: page.CountUncompressedBytes()})
 		}
 		if page.NextOffset >= page.EndOffset {
 			notify.Sleep(ctx, liveInterval)

@@ -33,9 +33,9 @@ func (x *Index) serveLookup(ctx context.Context, payload []byte) ([]byte, error)
 	}
 	waiting, cancel := context.WithTimeout(ctx, anchorTimeout)
 	defer cancel()
-	tip, err := x.log.AwaitTip(waiting, request.anchor.Index)
+	logPosition, err := x.log.AwaitLogPosition(waiting, request.anchor.Index)
 	if err == nil {
-		err = feedplan.CheckTips(tip, request.anchor)
+		err = feedplan.CheckLogPositions(logPosition, request.anchor)
 	}
 	if err != nil {
 		return nil, err

@@ -77,8 +77,8 @@ func TestFollowerOfAForkSuppliesOnlyTheCommonRuns(t *testing.T) {
 	t.Parallel()
 	_, foreign := startIndexedCluster(t, nil)
 	fork := startFork(t, nil, 2100)
-	if ownTip, foreignTip := segmenttest.GetTip(fork.batches), foreign.log.Tip(); ownTip.Index > foreignTip.Index {
-		t.Fatalf("the fork ends at batch %d, so only the checksum should tell it from the log that ends at %d", ownTip.Index, foreignTip.Index)
+	if ownLogPosition, foreignLogPosition := segmenttest.GetLogPosition(fork.batches), foreign.log.LogPosition(); ownLogPosition.Index > foreignLogPosition.Index {
+		t.Fatalf("the fork ends at batch %d, so only the checksum should tell it from the log that ends at %d", ownLogPosition.Index, foreignLogPosition.Index)
 	}
 	fork.addMember(foreign)
 	if end := fork.requireCandidates(fork.startGateway(), "frequent", 0, 100); end != 0 {

@@ -13,16 +13,16 @@ import (
 
 // buildBatches returns the events of the first table of the default layout. Offset n has the key n % keyCount.
 func buildBatches(tb testing.TB, keyCount int) (batches []event.Batch) {
-	for tip := (event.Tip{}); tip.EndOffset < 1<<tableOffsetBits; tip = batches[len(batches)-1].Tip() {
+	for logPosition := (event.LogPosition{}); logPosition.EndOffset < 1<<tableOffsetBits; logPosition = batches[len(batches)-1].LogPosition() {
 		events := make([]event.Event, 999)
 		for i := range events {
-			if number := (int(tip.EndOffset) + i) % keyCount; number > 0 {
+			if number := (int(logPosition.EndOffset) + i) % keyCount; number > 0 {
 				events[i].Key = fmt.Append(nil, number)
 			}
 		}
-		request, err := event.NewAppend(fmt.Sprint(tip.Index), "", events...)
+		request, err := event.NewAppend(fmt.Sprint(logPosition.Index), "", events...)
 		requireNoError(tb, err)
-		batches = append(batches, event.BuildBatch(tip, 1, 0, 0, []event.Append{request}))
+		batches = append(batches, event.BuildBatch(logPosition, 1, 0, 0, []event.Append{request}))
 	}
 	return batches
 }

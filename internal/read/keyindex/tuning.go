@@ -42,7 +42,7 @@ const (
 	pollInterval = time.Second
 	// A range that has failed waits for retryFactor times the duration of the attempt, so that it starves no other.
 	retryFactor = 10
-	// verifiedRunsInterval bounds the age of the tip that maintainVerifiedRuns stores.
+	// verifiedRunsInterval bounds the age of the log position that maintainVerifiedRuns stores.
 	verifiedRunsInterval = 10 * time.Second
 	// diskRetryInterval separates the attempts to fill a gap while the disk is full or fails.
 	diskRetryInterval = 10 * time.Second

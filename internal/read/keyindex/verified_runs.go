@@ -12,37 +12,37 @@ import (
 )
 
 // verifiedRunsSuffix names a checksummed file beside the index's directory, which holds only runs.
-// It has a tip, and then the names of runs of that tip's history as bytes.
+// It has a log position, and then the names of runs of that log position's history as bytes.
 // The next process compares that one recent batch, and not each run's last batch, which may be archived.
 // Without the file it compares those.
 const verifiedRunsSuffix = ".verified-v1"
 
-// readVerifiedRuns returns the names in the file, or nil unless its tip is in this cluster's log.
+// readVerifiedRuns returns the names in the file, or nil unless its log position is in this cluster's log.
 func (x *Index) readVerifiedRuns(ctx context.Context) (names []string) {
 	payload, err := vfs.ReadChecksummedFile(x.store.fileSystem, x.store.directory+verifiedRunsSuffix)
 	if err != nil {
 		return nil
 	}
 	decoder := wire.NewDecoder(payload)
-	stored := event.DecodeTip(decoder)
+	stored := event.DecodeLogPosition(decoder)
 	for decoder.Len() > 0 && decoder.Err() == nil {
 		names = append(names, decoder.ReadString())
 	}
-	if decoder.Finish() != nil || stored.Index > x.log.Tip().Index {
+	if decoder.Finish() != nil || stored.Index > x.log.LogPosition().Index {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	if own, err := x.log.AwaitTip(ctx, stored.Index); err != nil || own != stored {
+	if own, err := x.log.AwaitLogPosition(ctx, stored.Index); err != nil || own != stored {
 		return nil
 	}
 	return names
 }
 
-// maintainVerifiedRuns rewrites the file when its names change, and keeps its tip recent. inherited is the result of readVerifiedRuns.
+// maintainVerifiedRuns rewrites the file when its names change, and keeps its log position recent. inherited is the result of readVerifiedRuns.
 func (x *Index) maintainVerifiedRuns(ctx context.Context, inherited []string) {
 	var writtenNames []string
-	var writtenTip event.Tip
+	var writtenLogPosition event.LogPosition
 	var writeTime time.Time
 	for ctx.Err() == nil {
 		changed := x.store.changed.Subscribe()
@@ -52,18 +52,18 @@ func (x *Index) maintainVerifiedRuns(ctx context.Context, inherited []string) {
 				names = append(names, name)
 			}
 		}
-		// The tip is read after the runs, so it covers them.
-		tip := x.log.Tip()
-		if len(names) > 0 && (!slices.Equal(names, writtenNames) || tip != writtenTip && time.Since(writeTime) >= verifiedRunsInterval) {
+		// The log position is read after the runs, so it covers them.
+		logPosition := x.log.LogPosition()
+		if len(names) > 0 && (!slices.Equal(names, writtenNames) || logPosition != writtenLogPosition && time.Since(writeTime) >= verifiedRunsInterval) {
 			var encoder wire.Encoder
-			tip.Encode(&encoder)
+			logPosition.Encode(&encoder)
 			for _, name := range names {
 				encoder.PutString(name)
 			}
 			if err := vfs.WriteChecksummedFile(x.store.fileSystem, x.store.directory+verifiedRunsSuffix, encoder.Buffer); err != nil {
 				x.logger.Debug("cannot write the list of the key index's verified runs", "error", err)
 			} else {
-				writtenNames, writtenTip, writeTime = names, tip, time.Now()
+				writtenNames, writtenLogPosition, writeTime = names, logPosition, time.Now()
 			}
 		}
 		notify.WaitWithTimeout(ctx, changed, verifiedRunsInterval)

@@ -22,7 +22,7 @@ type alternative struct {
 	faultTime clock.Instant
 }
 
-// watch is a connection on which a source reports its tip and sends no batches.
+// watch is a connection on which a source reports its log position and sends no batches.
 type watch struct {
 	// watchID is 0 while there is none.
 	watchID     uint64

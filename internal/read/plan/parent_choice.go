@@ -11,13 +11,13 @@ import (
 
 func (s *ParentSelector) chooseCandidate(now clock.Instant, topology Topology) {
 	var source *alternative
-	next := candidate{requiredIndex: s.tipIndex, startTime: now}
+	next := candidate{requiredIndex: s.logPositionIndex, startTime: now}
 	if s.parent.ID == 0 {
-		source, next.requiredIndex = s.findFirstParent(now), max(s.tipIndex, s.commitLag.latest.index)
+		source, next.requiredIndex = s.findFirstParent(now), max(s.logPositionIndex, s.commitLag.latest.index)
 	} else if source, next.requiredIndex = s.findHedge(now); source != nil {
 		next.isHedge = true
 	} else {
-		source, next.requiredIndex = s.findBetterRanked(now), s.tipIndex
+		source, next.requiredIndex = s.findBetterRanked(now), s.logPositionIndex
 	}
 	if source == nil {
 		return
@@ -48,8 +48,8 @@ func (s *ParentSelector) findFirstParent(now clock.Instant) *alternative {
 
 // findHedge returns a source that has what the parent is late with, and the index for which they compete.
 func (s *ParentSelector) findHedge(now clock.Instant) (source *alternative, requiredIndex event.Index) {
-	// overdue is the oldest index that the parent owes. A silent parent owes at least a report of the tip.
-	overdue := lagTarget{index: s.tipIndex, time: s.parent.frameTime.Add(IdleNoticeDelay)}
+	// overdue is the oldest index that the parent owes. A silent parent owes at least a report of the log position.
+	overdue := lagTarget{index: s.logPositionIndex, time: s.parent.frameTime.Add(IdleNoticeDelay)}
 	isLate := s.hasElapsed(now, s.getSilenceDeadline())
 	for _, watched := range s.alternatives {
 		if s.hasElapsed(now, watched.memberLag.getDeadline(s.getLagTimeout(now))) && (!isLate || watched.memberLag.pending.time < overdue.time) {
@@ -119,7 +119,7 @@ func (s *ParentSelector) chooseWatches(now clock.Instant, role service.Role, isS
 				continue
 			}
 			s.lastID++
-			source.watch = watch{watchID: s.lastID, contactTime: now, memberLag: lagMeter{reachedIndex: s.tipIndex}}
+			source.watch = watch{watchID: s.lastID, contactTime: now, memberLag: lagMeter{reachedIndex: s.logPositionIndex}}
 		}
 		watches = append(watches, Subscription{ID: source.watchID, Source: source.Endpoint})
 		s.deadline = min(s.deadline, source.getWatchDeadline())

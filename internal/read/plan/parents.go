@@ -19,7 +19,7 @@ type Subscription struct {
 // Progress is a member's position in the log.
 type Progress struct {
 	// CommitIndex is the highest index that the leader has stated to be committed.
-	TipIndex, CommitIndex event.Index
+	LogPositionIndex, CommitIndex event.Index
 	// ConfirmTime is when the leader last answered a confirmation.
 	ConfirmTime clock.Instant
 }
@@ -27,7 +27,7 @@ type Progress struct {
 // Selection is the set of connections that must be open.
 type Selection struct {
 	Parent, Candidate Subscription
-	// Watches only report the tips of their sources.
+	// Watches only report the log positions of their sources.
 	Watches []Subscription
 	// MustConfirm asks for an early confirmation by the leader.
 	MustConfirm bool
@@ -35,18 +35,18 @@ type Selection struct {
 	Deadline clock.Instant
 }
 
-// ParentSelector chooses the feed's source. It watches the tips of the best alternatives, and times
+// ParentSelector chooses the feed's source. It watches the log positions of the best alternatives, and times
 // how long the parent takes to deliver what they have. When phi of that lag is high, a candidate
 // streams beside the parent, and replaces it only by delivering first. See journal/parent-selection.md.
 type ParentSelector struct {
 	// alternatives is the ranking, which includes the parent unless that has left it.
 	alternatives []*alternative
 	// departed keeps the probation of sources that have left the ranking, as one does in each long pause.
-	departed  []*alternative
-	parent    parent
-	candidate candidate
-	lastID    uint64
-	tipIndex  event.Index
+	departed         []*alternative
+	parent           parent
+	candidate        candidate
+	lastID           uint64
+	logPositionIndex event.Index
 
 	// lagModel is fitted to the lag behind the watched sources, and connectModel to the time to a watch's first report.
 	lagModel, connectModel phi.Model
@@ -92,7 +92,7 @@ func (s *ParentSelector) SelectSubscriptions(now clock.Instant, topology Topolog
 	}
 	s.deadline = clock.Never
 	s.updateRanking(now, topology)
-	s.observeTip(now, progress.TipIndex)
+	s.observeLogPosition(now, progress.LogPositionIndex)
 	s.commitLag.observeTarget(now, progress.CommitIndex)
 	for _, source := range s.alternatives {
 		if s.hasElapsed(now, source.getWatchDeadline()) {
@@ -215,28 +215,28 @@ func (s *ParentSelector) getCandidateDeadline() clock.Instant {
 	return s.candidate.startTime.Add(2*s.connectModel.GetTimeout() + s.trialExtension)
 }
 
-func (s *ParentSelector) observeTip(now clock.Instant, tipIndex event.Index) {
-	s.tipIndex = max(s.tipIndex, tipIndex)
-	s.commitLag.observeProgress(now, s.tipIndex)
+func (s *ParentSelector) observeLogPosition(now clock.Instant, logPositionIndex event.Index) {
+	s.logPositionIndex = max(s.logPositionIndex, logPositionIndex)
+	s.commitLag.observeProgress(now, s.logPositionIndex)
 	for _, source := range s.alternatives {
 		if source.watchID == 0 {
 			continue
 		}
-		if lag, hasReached := source.memberLag.observeProgress(now, s.tipIndex); hasReached {
+		if lag, hasReached := source.memberLag.observeProgress(now, s.logPositionIndex); hasReached {
 			s.lagModel.Observe(lag)
 		}
 		if source.hasReported {
-			source.sourceLag.observeTarget(now, s.tipIndex)
+			source.sourceLag.observeTarget(now, s.logPositionIndex)
 		}
 	}
 }
 
 // ObserveFrame records that the source of subscription id has sourceIndex, as shown by batches or by a
-// report of its position, and that the member then had tipIndex. It returns true if
+// report of its position, and that the member then had logPositionIndex. It returns true if
 // SelectSubscriptions must be called before its deadline.
-func (s *ParentSelector) ObserveFrame(now clock.Instant, id uint64, sourceIndex, tipIndex event.Index, hasBatches bool) (mustSelect bool) {
-	s.observeTip(now, tipIndex)
-	if id == s.candidate.ID && sourceIndex >= s.candidate.requiredIndex && (!s.candidate.isHedge || s.tipIndex >= s.candidate.requiredIndex) {
+func (s *ParentSelector) ObserveFrame(now clock.Instant, id uint64, sourceIndex, logPositionIndex event.Index, hasBatches bool) (mustSelect bool) {
+	s.observeLogPosition(now, logPositionIndex)
+	if id == s.candidate.ID && sourceIndex >= s.candidate.requiredIndex && (!s.candidate.isHedge || s.logPositionIndex >= s.candidate.requiredIndex) {
 		s.promoteCandidate(now)
 		mustSelect = true
 	}
@@ -263,9 +263,9 @@ func (s *ParentSelector) observeReport(now clock.Instant, id uint64, sourceIndex
 	isFirst, wasCurrent := !source.hasReported, source.isCurrent(now)
 	if isFirst {
 		s.connectModel.Observe(now.Sub(source.contactTime))
-		source.sourceLag.observeTarget(now, s.tipIndex)
+		source.sourceLag.observeTarget(now, s.logPositionIndex)
 	}
-	if source.observeReport(now, sourceIndex); !isFirst && sourceIndex <= s.tipIndex && source.isPunctual {
+	if source.observeReport(now, sourceIndex); !isFirst && sourceIndex <= s.logPositionIndex && source.isPunctual {
 		s.lagModel.Observe(0)
 	}
 	lagDeadline := source.memberLag.getDeadline(s.getLagTimeout(now))

@@ -11,11 +11,11 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 )
 
-// ErrHistoryMismatch reports batches or tips that belong to two different histories.
+// ErrHistoryMismatch reports batches or log positions that belong to two different histories.
 var ErrHistoryMismatch = errors.New("checksum chain mismatch")
 
 // CheckContinuity returns ErrHistoryMismatch unless batch directly follows previous.
-func CheckContinuity(previous event.Tip, batch event.Batch) error {
+func CheckContinuity(previous event.LogPosition, batch event.Batch) error {
 	if batch.Follows(previous) {
 		return nil
 	}
@@ -23,8 +23,8 @@ func CheckContinuity(previous event.Tip, batch event.Batch) error {
 		ErrHistoryMismatch, batch.Index(), batch.PreviousChecksum(), previous.Index, previous.Checksum)
 }
 
-// CheckTips returns ErrHistoryMismatch if the tips have the same index and different checksums.
-func CheckTips(expected, actual event.Tip) error {
+// CheckLogPositions returns ErrHistoryMismatch if the log positions have the same index and different checksums.
+func CheckLogPositions(expected, actual event.LogPosition) error {
 	if expected.Index != actual.Index || expected.Checksum == actual.Checksum {
 		return nil
 	}
@@ -41,7 +41,7 @@ const (
 	UnitTimestamp
 )
 
-// Position identifies one batch: the first whose tip reaches it.
+// Position identifies one batch: the first whose log position reaches it.
 type Position struct {
 	Unit  Unit
 	Value uint64
@@ -58,15 +58,15 @@ func AtTimestamp(timestamp event.Timestamp) Position {
 	return Position{UnitTimestamp, uint64(timestamp)}
 }
 
-// IsReachedBy reports whether the log that ends at tip holds the position's batch.
-func (p Position) IsReachedBy(tip event.Tip) bool {
+// IsReachedBy reports whether the log that ends at log position holds the position's batch.
+func (p Position) IsReachedBy(logPosition event.LogPosition) bool {
 	switch p.Unit {
 	case UnitOffset:
-		return tip.EndOffset > event.Offset(p.Value)
+		return logPosition.EndOffset > event.Offset(p.Value)
 	case UnitTimestamp:
-		return tip.Index > 0 && tip.Timestamp >= event.Timestamp(p.Value)
+		return logPosition.Index > 0 && logPosition.Timestamp >= event.Timestamp(p.Value)
 	default:
-		return tip.Index >= event.Index(p.Value)
+		return logPosition.Index >= event.Index(p.Value)
 	}
 }
 
@@ -109,5 +109,7 @@ func CountBytes(batches []event.Batch) (byteCount int) {
 	return byteCount
 }
 
-// GetLastTip returns the tip of the last of batches, which must not be empty.
-func GetLastTip(batches []event.Batch) event.Tip { return batches[len(batches)-1].Tip() }
+// GetLastLogPosition returns the log position of the last of batches, which must not be empty.
+func GetLastLogPosition(batches []event.Batch) event.LogPosition {
+	return batches[len(batches)-1].LogPosition()
+}

@@ -16,9 +16,9 @@ type indexRange struct {
 // Reassembler divides a part of the log into queries that may run in parallel, and returns
 // their results in order, with the checksum chain verified.
 type Reassembler struct {
-	// ranges are consecutive, and cover what follows tip.
+	// ranges are consecutive, and cover what follows log position.
 	ranges         []indexRange
-	tip            event.Tip
+	logPosition    event.LogPosition
 	meanBatchBytes int
 	// chargedBytes counts the results that are buffered or expected.
 	chargedBytes, maxBytes int
@@ -26,8 +26,8 @@ type Reassembler struct {
 
 // NewReassembler covers the batches that follow after, through index through. It reads ahead
 // by up to maxBytes.
-func NewReassembler(after event.Tip, through event.Index, maxBytes int) *Reassembler {
-	reassembler := &Reassembler{tip: after, maxBytes: maxBytes}
+func NewReassembler(after event.LogPosition, through event.Index, maxBytes int) *Reassembler {
+	reassembler := &Reassembler{logPosition: after, maxBytes: maxBytes}
 	if through > after.Index {
 		reassembler.ranges = []indexRange{{first: after.Index + 1, last: through}}
 	}
@@ -79,11 +79,11 @@ func (r *Reassembler) TakeBatches() (batches []event.Batch, err error) {
 		if byteCount += next.chargedBytes; batches != nil && byteCount > maxJoinedBytes {
 			break
 		}
-		if err := CheckContinuity(r.tip, next.batches[0]); err != nil {
+		if err := CheckContinuity(r.logPosition, next.batches[0]); err != nil {
 			return nil, err
 		}
 		r.chargeRange(0, 0)
-		batches, r.tip, r.ranges = append(batches, next.batches...), GetLastTip(next.batches), slices.Delete(r.ranges, 0, 1)
+		batches, r.logPosition, r.ranges = append(batches, next.batches...), GetLastLogPosition(next.batches), slices.Delete(r.ranges, 0, 1)
 	}
 	return batches, nil
 }

@@ -10,7 +10,7 @@ import (
 
 // countRoundTrips answers all queries in flight once in each round trip, as a slow archive does.
 func countRoundTrips(t *testing.T, log []event.Batch, maxBytes int) (roundTripCount int) {
-	reassembler, random := NewReassembler(event.Tip{}, event.Index(len(log)), maxBytes), segmenttest.NewRandom(1)
+	reassembler, random := NewReassembler(event.LogPosition{}, event.Index(len(log)), maxBytes), segmenttest.NewRandom(1)
 	var queries []Query
 	startQueries := func() {
 		for query, exists := reassembler.TakeQuery(); exists; query, exists = reassembler.TakeQuery() {
@@ -50,7 +50,7 @@ func TestQueriesStayParallelWithUnevenBatches(t *testing.T) {
 			if len(log) >= test.initialSmallCount && random.IntN(test.largePeriod) == 0 {
 				length = largeBytes
 			}
-			log, byteCount = append(log, segmenttest.BuildBatch(segmenttest.GetTip(log), 1, 0, data[:length])), byteCount+length
+			log, byteCount = append(log, segmenttest.BuildBatch(segmenttest.GetLogPosition(log), 1, 0, data[:length])), byteCount+length
 		}
 		// A round trip must return a tenth of maxBytes on average.
 		if count, limit := countRoundTrips(t, log, maxBytes), 10*logBytes/maxBytes; count > limit {

@@ -99,7 +99,7 @@ func (m *treeModel) resetCounts() {
 }
 
 func (m *treeModel) setLeader(name string) {
-	m.topology.Leader, m.byName[name].TipIndex = name, event.Index(len(m.commitTimes)-1)
+	m.topology.Leader, m.byName[name].LogPositionIndex = name, event.Index(len(m.commitTimes)-1)
 	for _, voter := range m.members[:len(m.topology.Voters)] {
 		voter.streams = []*treeStream{{source: m.byName[name], noticeTime: clock.Never}}
 	}
@@ -125,12 +125,12 @@ func (m *treeModel) runFor(duration time.Duration) {
 	for range duration / treeTick {
 		m.now = m.now.Add(treeTick)
 		if leader := m.byName[m.topology.Leader]; !leader.isPaused && !m.isIdle {
-			leader.TipIndex++
+			leader.LogPositionIndex++
 			m.commitTimes = append(m.commitTimes, m.now)
 		}
 		for _, member := range m.members {
 			m.stepMember(member)
-			if next := int(member.TipIndex) + 1; member.role != service.RoleVoter && !member.isImpaired && next < len(m.commitTimes) {
+			if next := int(member.LogPositionIndex) + 1; member.role != service.RoleVoter && !member.isImpaired && next < len(m.commitTimes) {
 				m.maxLag = max(m.maxLag, m.now.Sub(m.commitTimes[next]))
 			}
 		}
@@ -144,9 +144,9 @@ func (m *treeModel) stepMember(member *treeMember) {
 		for ; !member.isPaused && len(stream.frames) > 0 && stream.frames[0].arrivalTime <= m.now; stream.frames = stream.frames[1:] {
 			frame := stream.frames[0]
 			if frame.hasBatches {
-				member.TipIndex = max(member.TipIndex, frame.index)
+				member.LogPositionIndex = max(member.LogPositionIndex, frame.index)
 			}
-			if member.role != service.RoleVoter && member.selector.ObserveFrame(m.now, stream.id, frame.index, member.TipIndex, frame.hasBatches) {
+			if member.role != service.RoleVoter && member.selector.ObserveFrame(m.now, stream.id, frame.index, member.LogPositionIndex, frame.hasBatches) {
 				mustSelect = true
 			}
 		}
@@ -156,7 +156,7 @@ func (m *treeModel) stepMember(member *treeMember) {
 	}
 	isConfirmDue := m.now >= member.nextConfirmTime || member.selection.MustConfirm && m.now.Sub(member.ConfirmTime) >= 200*time.Millisecond
 	if leader := m.byName[m.topology.Leader]; isConfirmDue && !leader.isPaused {
-		member.CommitIndex = leader.TipIndex - min(leader.TipIndex, event.Index(leader.sendDelay/treeTick))
+		member.CommitIndex = leader.LogPositionIndex - min(leader.LogPositionIndex, event.Index(leader.sendDelay/treeTick))
 		member.ConfirmTime, member.nextConfirmTime, mustSelect = m.now, m.now.Add(ConfirmInterval), true
 	}
 	if mustSelect {
@@ -176,7 +176,7 @@ func (m *treeModel) applySelection(member *treeMember, selection Selection) {
 			// The handshake takes two ticks.
 			streams = append(streams, &treeStream{
 				id: subscription.ID, source: m.byName[subscription.Source.Name], isWatch: i > 1,
-				sentIndex: member.TipIndex, sendTime: m.now.Add(2 * treeTick), noticeTime: clock.Never,
+				sentIndex: member.LogPositionIndex, sendTime: m.now.Add(2 * treeTick), noticeTime: clock.Never,
 			})
 			if i == 1 {
 				m.candidateCount++
@@ -194,11 +194,11 @@ func (m *treeModel) applySelection(member *treeMember, selection Selection) {
 
 func (m *treeModel) sendFrame(stream *treeStream, receiver *treeMember) {
 	source := stream.source
-	hasNews := source.TipIndex > stream.sentIndex
+	hasNews := source.LogPositionIndex > stream.sentIndex
 	if source.isPaused || m.now < stream.sendTime || stream.isOpen && !hasNews && m.now < stream.noticeTime {
 		return
 	}
-	frame := treeFrame{arrivalTime: m.now.Add(treeTick + source.sendDelay), index: source.TipIndex, hasBatches: stream.isOpen && hasNews && !stream.isWatch}
+	frame := treeFrame{arrivalTime: m.now.Add(treeTick + source.sendDelay), index: source.LogPositionIndex, hasBatches: stream.isOpen && hasNews && !stream.isWatch}
 	if m.jitter > 0 && source.GetHost() != receiver.GetHost() {
 		frame.arrivalTime = frame.arrivalTime.Add(time.Duration(m.random.Int64N(int64(m.jitter))))
 	}

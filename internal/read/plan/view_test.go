@@ -16,14 +16,14 @@ import (
 // buildLog returns one batch for each payload size; size 0 gives a batch with no event.
 // Batches are 1 ms apart, and each was built while its two predecessors were uncommitted.
 func buildLog(term event.Term, payloadSizes ...int) (batches []event.Batch) {
-	var tip event.Tip
+	var logPosition event.LogPosition
 	for i, size := range payloadSizes {
 		var appends []event.Append
 		if size > 0 {
 			appends = []event.Append{{RequestID: "id", EventCount: 2, Payload: make([]byte, size)}}
 		}
-		batches = append(batches, event.BuildBatch(tip, term, event.Index(max(i-2, 0)), event.Timestamp(i)*1e6, appends))
-		tip = GetLastTip(batches)
+		batches = append(batches, event.BuildBatch(logPosition, term, event.Index(max(i-2, 0)), event.Timestamp(i)*1e6, appends))
+		logPosition = GetLastLogPosition(batches)
 	}
 	return batches
 }
@@ -41,7 +41,7 @@ func TestMemoryMatchesLinearSearch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		log := buildLog(1, rapid.SliceOfN(rapid.SampledFrom([]int{0, 10, 300}), 1, 30).Draw(t, "sizes")...)
 		maxBytes := rapid.IntRange(0, 3000).Draw(t, "maxBytes")
-		view := NewView(event.Tip{}, int64(maxBytes))
+		view := NewView(event.LogPosition{}, int64(maxBytes))
 		for i := range log {
 			if err := view.Append(0, log[max(0, i-2):i+1]); err != nil {
 				t.Fatal(err)
@@ -53,7 +53,7 @@ func TestMemoryMatchesLinearSearch(t *testing.T) {
 		value := rapid.Uint64Range(1, 70).Draw(t, "value")
 		for _, start := range []Position{{UnitIndex, value}, {UnitOffset, value - 1}, {UnitTimestamp, (value - 1) * 5e5}} {
 			var expected []event.Batch
-			if i := slices.IndexFunc(log, func(batch event.Batch) bool { return start.IsReachedBy(batch.Tip()) }); i >= int(view.Base().Index) {
+			if i := slices.IndexFunc(log, func(batch event.Batch) bool { return start.IsReachedBy(batch.LogPosition()) }); i >= int(view.Base().Index) {
 				expected = log[i:]
 			}
 			if actual := view.ReadMemory(NewQuery(start, 1<<20)); !reflect.DeepEqual(actual, expected) {
@@ -65,21 +65,21 @@ func TestMemoryMatchesLinearSearch(t *testing.T) {
 
 func TestViewRejectsGapsAndOtherHistories(t *testing.T) {
 	log, other := buildLog(1, 1, 1, 1, 1), buildLog(2, 1, 1, 1, 1)
-	view := NewView(event.Tip{}, 1<<20)
+	view := NewView(event.LogPosition{}, 1<<20)
 	requireEqual(t, view.Append(0, log[:2]), nil)
 	for _, batches := range [][]event.Batch{log[3:], other[1:2], other[2:]} {
 		requireEqual(t, errors.Is(view.Append(0, batches), ErrHistoryMismatch), true)
 	}
-	requireEqual(t, view.Tip(), log[1].Tip())
+	requireEqual(t, view.LogPosition(), log[1].LogPosition())
 	requireEqual(t, view.CheckDivergence(), nil)
 }
 
 func TestContradictedViewFailsEveryRead(t *testing.T) {
 	log, other := buildLog(1, 1, 1, 1), buildLog(2, 1, 1, 1)
 	for countBeforeConfirmation := range 4 {
-		view := NewView(event.Tip{}, 1<<20)
+		view := NewView(event.LogPosition{}, 1<<20)
 		requireEqual(t, view.Append(0, other[:countBeforeConfirmation]), nil)
-		view.RecordConfirmedTip(0, log[1].Tip())
+		view.RecordConfirmedLogPosition(0, log[1].LogPosition())
 		requireEqual(t, view.Append(0, other), nil)
 		requireEqual(t, view.DecideRead(Read{Start: AtOffset(0)}), StepFail)
 	}
@@ -87,23 +87,23 @@ func TestContradictedViewFailsEveryRead(t *testing.T) {
 
 func TestReadRules(t *testing.T) {
 	log := buildLog(1, 1, 1, 1)
-	view := NewView(log[0].Tip(), 1<<20)
+	view := NewView(log[0].LogPosition(), 1<<20)
 	requireEqual(t, view.DecideRead(Read{Start: AtOffset(0)}), StepConfirm)
-	view.RecordConfirmedTip(0, log[1].Tip())
-	requireEqual(t, view.DecideRead(Read{Start: AtOffset(0)}), StepAwaitTip)
+	view.RecordConfirmedLogPosition(0, log[1].LogPosition())
+	requireEqual(t, view.DecideRead(Read{Start: AtOffset(0)}), StepAwaitLogPosition)
 	view.SkipToConfirmed(0)
-	view.RecordConfirmedTip(0, log[2].Tip())
-	reached, ahead := new(log[1].Tip()), new(log[2].Tip())
+	view.RecordConfirmedLogPosition(0, log[2].LogPosition())
+	reached, ahead := new(log[1].LogPosition()), new(log[2].LogPosition())
 	for read, expected := range map[Read]ReadStep{
 		{Start: AtOffset(3)}:                                         StepServe,
 		{Start: AtOffset(3), MinEndOffset: 4}:                        StepServe,
-		{Start: AtOffset(3), MinEndOffset: 5}:                        StepAwaitTip,
+		{Start: AtOffset(3), MinEndOffset: 5}:                        StepAwaitLogPosition,
 		{Start: AtOffset(3), IsLeaderRead: true}:                     StepConfirm,
-		{Start: AtOffset(3), IsLeaderRead: true, Confirmed: ahead}:   StepAwaitTip,
+		{Start: AtOffset(3), IsLeaderRead: true, Confirmed: ahead}:   StepAwaitLogPosition,
 		{Start: AtOffset(3), IsLeaderRead: true, Confirmed: reached}: StepServe,
 		{Start: AtOffset(4)}:                                         StepConfirm,
 		{Start: AtOffset(4), MayWait: true}:                          StepAwaitEvent,
-		{Start: AtOffset(4), Confirmed: ahead}:                       StepAwaitTip,
+		{Start: AtOffset(4), Confirmed: ahead}:                       StepAwaitLogPosition,
 		{Start: AtOffset(4), Confirmed: reached}:                     StepAnswerEmpty,
 	} {
 		if step := view.DecideRead(read); step != expected {
@@ -117,9 +117,9 @@ func TestReadRules(t *testing.T) {
 
 func TestOnlyProgressOrReachedConfirmationEndsIsolation(t *testing.T) {
 	log := buildLog(1, 1, 1)
-	view := NewView(event.Tip{}, 1<<20)
-	view.RecordConfirmedTip(atMillisecond(1000), event.Tip{})
-	view.RecordConfirmedTip(atMillisecond(2000), log[1].Tip())
+	view := NewView(event.LogPosition{}, 1<<20)
+	view.RecordConfirmedLogPosition(atMillisecond(1000), event.LogPosition{})
+	view.RecordConfirmedLogPosition(atMillisecond(2000), log[1].LogPosition())
 	requireEqual(t, view.GetIsolationDeadline(0), atMillisecond(7000))
 	requireEqual(t, view.Append(atMillisecond(3000), log[:1]), nil)
 	requireEqual(t, view.Append(atMillisecond(4000), log[:1]), nil)
@@ -129,7 +129,7 @@ func TestOnlyProgressOrReachedConfirmationEndsIsolation(t *testing.T) {
 
 func TestCommitLatencyComesFromBatchHeaders(t *testing.T) {
 	log := buildLog(1, 1, 1, 1, 1, 1)
-	view := NewView(event.Tip{}, 1<<20)
+	view := NewView(event.LogPosition{}, 1<<20)
 	requireEqual(t, view.Append(0, log), nil)
 	requireEqual(t, view.MeasureCommitLatency(log[4]), 2*time.Millisecond)
 }
@@ -138,7 +138,7 @@ func TestReassemblerOrdersPartialResults(t *testing.T) {
 	log := buildLog(1, slices.Concat(slices.Repeat([]int{10}, 200), slices.Repeat([]int{500_000}, 8), slices.Repeat([]int{20_000}, 200))...)
 	rapid.Check(t, func(t *rapid.T) {
 		maxBytes := rapid.IntRange(0, 8).Draw(t, "chunkCount") * ChunkBytes
-		reassembler := NewReassembler(log[0].Tip(), event.Index(len(log)), maxBytes)
+		reassembler := NewReassembler(log[0].LogPosition(), event.Index(len(log)), maxBytes)
 		var running []Query
 		nextIndex := event.Index(2)
 		for !reassembler.IsDone() {

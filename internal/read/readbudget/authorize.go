@@ -18,13 +18,13 @@ func (r *Reader) authorizeFilter(ctx context.Context, filter event.Filter) error
 }
 
 // ReadPosition is Read without the events, which every token that may read is permitted. The page's
-// Selection has only the tip of the batch at From.
+// Selection has only the log position of the batch at From.
 func (r *Reader) ReadPosition(ctx context.Context, request service.ReadRequest) (service.Page, error) {
 	page, err := r.readPage(ctx, request)
 	page.Selection = new(event.Selection)
 	for _, batch := range page.Batches {
 		if batch.FirstOffset() <= page.From && page.From < batch.EndOffset() {
-			page.Selection.Tip = batch.Tip()
+			page.Selection.LogPosition = batch.LogPosition()
 		}
 	}
 	page.Batches, page.Decodings = nil, nil

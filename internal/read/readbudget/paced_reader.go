@@ -19,7 +19,7 @@ var (
 // PacedLog is a log with a known end.
 type PacedLog interface {
 	service.Reader
-	Tip() event.Tip
+	LogPosition() event.LogPosition
 }
 
 // PacedReader puts a voter's commits before its scans and replays. Those share
@@ -37,7 +37,7 @@ func NewPacedReader(log PacedLog, scheduler *background.Scheduler) *PacedReader 
 
 // isPaced reports whether a reader at from must be charged.
 func (r *PacedReader) isPaced(from event.Offset) bool {
-	endOffset := r.log.Tip().EndOffset
+	endOffset := r.log.LogPosition().EndOffset
 	return endOffset > maxLiveLagEvents && from < endOffset-maxLiveLagEvents
 }
 
@@ -55,7 +55,7 @@ func (r *PacedReader) Read(ctx context.Context, request service.ReadRequest) (pa
 		return r.log.Read(ctx, request)
 	}
 	step := background.Step{Class: background.ClassScan, ByteCount: min(request.Limit, r.getStepEvents()) * estimatedEventBytes}
-	if err := r.scheduler.WaitForTurn(ctx, step); errors.Is(err, background.ErrPastDeadline) {
+	if err := r.scheduler.WaitForBudget(ctx, step); errors.Is(err, background.ErrPastDeadline) {
 		return service.Page{}, errPacingTimeout
 	} else if err != nil {
 		return service.Page{}, err
@@ -70,13 +70,13 @@ func (r *PacedReader) Read(ctx context.Context, request service.ReadRequest) (pa
 // Tail implements service.Reader. It waits after each paced page, and meanwhile delivers empty ones.
 func (r *PacedReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
 	var endOffset event.Offset
-	var turn background.Turn
+	var turn background.Reservation
 	deliverAndWait := func(page service.Page) error {
 		if err := deliver(page); err != nil || !r.isPaced(page.NextOffset) {
 			return err
 		}
 		from, endOffset = page.NextOffset, page.EndOffset
-		turn = r.scheduler.ReserveTurn(background.Step{Class: background.ClassScan, ByteCount: page.CountUncompressedBytes()})
+		turn = r.scheduler.ReserveStep(background.Step{Class: background.ClassScan, ByteCount: page.CountUncompressedBytes()})
 		delay := turn.GetDelay()
 		if delay > maxHoldingDelay {
 			return errTailSuspended

@@ -24,7 +24,9 @@ const pacedEventCount, pacedEventBytes = 2000, 500
 // distantLog reports an end far beyond its events.
 type distantLog struct{ *servicetest.Log }
 
-func (l *distantLog) Tip() event.Tip { return event.Tip{EndOffset: 10 * maxLiveLagEvents} }
+func (l *distantLog) LogPosition() event.LogPosition {
+	return event.LogPosition{EndOffset: 10 * maxLiveLagEvents}
+}
 
 // Tail delivers pages of 100 events.
 func (l *distantLog) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
@@ -42,7 +44,7 @@ func (l *distantLog) Tail(ctx context.Context, from event.Offset, deliver func(s
 // newTestPacedReader returns a reader whose scheduler has hours of earlier scans. After commitDuration they are cancelled, and commits stop.
 func newTestPacedReader(t *testing.T, commitDuration time.Duration) *PacedReader {
 	scheduler, earlierScans := new(background.Scheduler), background.Step{Class: background.ClassScan, ByteCount: 1 << 48}
-	scheduler.ReserveTurn(earlierScans)
+	scheduler.ReserveStep(earlierScans)
 	go func() {
 		for endTime := time.Now().Add(commitDuration); time.Now().Before(endTime) && t.Context().Err() == nil; notify.Sleep(t.Context(), 100*time.Millisecond) {
 			scheduler.ObserveCommit(clock.Now(), background.Commit{HasEvents: true})
@@ -109,7 +111,7 @@ func TestSaturatedPacerRefusesOnlyLargeReadsOfOldEvents(t *testing.T) {
 		if _, err := reader.Read(ctx, service.ReadRequest{Limit: maxUnpacedEvents}); err != nil {
 			t.Errorf("a small read returned %v", err)
 		}
-		if reader.isPaced(reader.log.Tip().EndOffset - 100) {
+		if reader.isPaced(reader.log.LogPosition().EndOffset - 100) {
 			t.Error("a live reader is paced")
 		}
 	})

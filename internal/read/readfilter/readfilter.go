@@ -95,9 +95,9 @@ type pageBuilder struct {
 	service.Page
 	filter                          event.Filter
 	limit, matchCount, scannedBytes int
-	// tipBatch is the batch at Selection.Tip, and matchEndOffset follows the last selected event.
-	tipBatch       event.Batch
-	matchEndOffset event.Offset
+	// logPositionBatch is the batch at Selection.LogPosition, and matchEndOffset follows the last selected event.
+	logPositionBatch event.Batch
+	matchEndOffset   event.Offset
 }
 
 func newPageBuilder(first service.Page, filter event.Filter, limit int) *pageBuilder {
@@ -105,10 +105,10 @@ func newPageBuilder(first service.Page, filter event.Filter, limit int) *pageBui
 	return &pageBuilder{Page: page, filter: filter, limit: limit}
 }
 
-// finishPage sets Selection.TipAppend, which most pages of a tail do not need, because they are not delivered.
+// finishPage sets Selection.LogPositionAppend, which most pages of a tail do not need, because they are not delivered.
 func (b *pageBuilder) finishPage() service.Page {
-	b.Selection.TipAppend = event.NewTipAppend(b.tipBatch)
-	b.Selection.TipAppend.IsSelected = b.tipBatch != nil && b.matchEndOffset > b.Selection.TipAppend.Offset && b.matchEndOffset <= b.tipBatch.EndOffset()
+	b.Selection.LogPositionAppend = event.NewLogPositionAppend(b.logPositionBatch)
+	b.Selection.LogPositionAppend.IsSelected = b.logPositionBatch != nil && b.matchEndOffset > b.Selection.LogPositionAppend.Offset && b.matchEndOffset <= b.logPositionBatch.EndOffset()
 	return b.Page
 }
 
@@ -138,7 +138,7 @@ func (b *pageBuilder) scanPage(source service.Page) error {
 	b.IsUntilReached = source.IsUntilReached && b.NextOffset == source.NextOffset
 	for _, batch := range source.Batches {
 		if b.scannedBytes += batch.UncompressedLength(); batch.EventCount() > 0 {
-			b.Selection.Tip, b.tipBatch = batch.Tip(), batch
+			b.Selection.LogPosition, b.logPositionBatch = batch.LogPosition(), batch
 		}
 	}
 	return nil

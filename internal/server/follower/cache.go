@@ -31,14 +31,14 @@ type cacheStore struct {
 	logger     *slog.Logger
 }
 
-// maintainCache opens the cache once the log has a tip, and fills it until ctx ends.
+// maintainCache opens the cache once the log has a log position, and fills it until ctx ends.
 func (s *cacheStore) maintainCache(ctx context.Context, log *feed.Log, identity *transport.Identity) (err error) {
 	defer func() {
 		if ctx.Err() != nil {
 			err = nil
 		}
 	}()
-	// The first tip comes from the leader, whose cluster ID the member has adopted by then.
+	// The first log position comes from the leader, whose cluster ID the member has adopted by then.
 	if err := log.WaitForIndex(ctx, 1); err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (s *cacheStore) readPosition() (position member.CachePosition) {
 	position.ClusterID = clusterID
 	if cache, err := segment.OpenCache(s.fileSystem, s.directory, clusterID, s.maxBytes); err == nil {
 		defer cache.Close()
-		position.Tip = cache.Tip()
+		position.LogPosition = cache.LogPosition()
 	}
 	return position
 }
@@ -67,7 +67,7 @@ func (s *cacheStore) readPosition() (position member.CachePosition) {
 func (s *cacheStore) openVerifiedCache(ctx context.Context, log *feed.Log, clusterID event.ClusterID) error {
 	err := s.openCache(ctx, clusterID)
 	if err == nil {
-		err = checkCacheTip(ctx, log, s.Tip())
+		err = checkCacheLogPosition(ctx, log, s.LogPosition())
 	}
 	if ctx.Err() != nil || !errors.Is(err, segment.ErrForeignCache) && !errors.Is(err, feedplan.ErrHistoryMismatch) {
 		return err
@@ -94,30 +94,30 @@ func (s *cacheStore) openCache(ctx context.Context, clusterID event.ClusterID) (
 	}
 }
 
-// checkCacheTip verifies that the cache ends with a batch of the committed log.
-func checkCacheTip(ctx context.Context, log *feed.Log, cacheTip event.Tip) error {
-	if cacheTip.Index == 0 {
+// checkCacheLogPosition verifies that the cache ends with a batch of the committed log.
+func checkCacheLogPosition(ctx context.Context, log *feed.Log, cacheLogPosition event.LogPosition) error {
+	if cacheLogPosition.Index == 0 {
 		return nil
 	}
-	if tip := log.Tip(); cacheTip.Index > tip.Index {
-		return fmt.Errorf("%w: the cache has batch %d, but the log ends at %d", feedplan.ErrHistoryMismatch, cacheTip.Index, tip.Index)
+	if logPosition := log.LogPosition(); cacheLogPosition.Index > logPosition.Index {
+		return fmt.Errorf("%w: the cache has batch %d, but the log ends at %d", feedplan.ErrHistoryMismatch, cacheLogPosition.Index, logPosition.Index)
 	}
-	batches, err := log.ReadBatches(ctx, cacheTip.Index, 1)
+	batches, err := log.ReadBatches(ctx, cacheLogPosition.Index, 1)
 	if err != nil {
 		return err
 	}
-	return feedplan.CheckTips(batches[0].Tip(), cacheTip)
+	return feedplan.CheckLogPositions(batches[0].LogPosition(), cacheLogPosition)
 }
 
 func (s *cacheStore) copyBatches(ctx context.Context, log *feed.Log) error {
 	var skipEndTime, warningTime time.Time
-	for next := s.Tip().Index + 1; ctx.Err() == nil; {
-		log.SetStoredIndex(s.Tip().Index)
+	for next := s.LogPosition().Index + 1; ctx.Err() == nil; {
+		log.SetStoredIndex(s.LogPosition().Index)
 		batches, err := log.ReadRecentBatches(ctx, next, maxWriteBytes)
 		if err != nil {
 			return err
 		}
-		next = feedplan.GetLastTip(batches).Index + 1
+		next = feedplan.GetLastLogPosition(batches).Index + 1
 		if !time.Now().Before(skipEndTime) {
 			err = s.writeBatches(batches)
 			if !s.budget.spendBytes(time.Now(), feedplan.CountBytes(batches)) {

@@ -40,7 +40,7 @@ func Run(ctx context.Context, config member.Config) error {
 		fileSystem: vfs.OS, directory: filepath.Join(config.DataDirectory, segment.CacheDirectoryName),
 		maxBytes: config.CacheBytes, budget: writeBudget{bytesPerSecond: config.CacheBytesPerSecond}, logger: config.Logger,
 	}
-	log := host.NewFeed(store, event.Tip{})
+	log := host.NewFeed(store, event.LogPosition{})
 	defer member.StartComponent(log.Run)()
 	role := member.Role{
 		Reader: log, KeyIndex: keyindex.NewClient(log), GetStatus: func() service.Status { return getStatus(host, log) },
@@ -74,7 +74,7 @@ func addKeyIndex(role *member.Role, host *member.Host, log *feed.Log) *keyindex.
 
 func getStatus(host *member.Host, log *feed.Log) service.Status {
 	status := host.GetBaseStatus()
-	status.EndOffset = log.Tip().EndOffset
+	status.EndOffset = log.LogPosition().EndOffset
 	if !log.IsReady() {
 		status.State, status.IsReady = service.StateRecovering, false
 	}

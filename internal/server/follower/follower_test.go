@@ -38,9 +38,9 @@ func requireNoError(t *testing.T, err error) {
 
 func publishBatches(t *testing.T, log *feed.Log, term event.Term, batchCount int) {
 	for range batchCount {
-		request, err := event.NewAppend(fmt.Sprint(log.Tip().Index), "", event.Event{Data: make([]byte, 100)})
+		request, err := event.NewAppend(fmt.Sprint(log.LogPosition().Index), "", event.Event{Data: make([]byte, 100)})
 		requireNoError(t, err)
-		log.Publish([]event.Batch{event.BuildBatch(log.Tip(), term, 0, 1, []event.Append{request})})
+		log.Publish([]event.Batch{event.BuildBatch(log.LogPosition(), term, 0, 1, []event.Append{request})})
 	}
 }
 
@@ -78,7 +78,7 @@ func TestCacheSkipsBatchesUnderDiskFaultsAndResumes(t *testing.T) {
 				disk := vfs.NewMemory()
 				log, stop := startCache(t, disk, event.ClusterID{1}, 1)
 				publishThrough := func(index event.Index) {
-					for log.Tip().Index < index {
+					for log.LogPosition().Index < index {
 						publishBatches(t, log, 1, 1)
 						time.Sleep(2 * writeInterval)
 					}
@@ -136,11 +136,11 @@ func TestCacheOfOtherHistoryIsDiscarded(t *testing.T) {
 				requireNoError(t, stop())
 
 				log, stop := startCache(t, disk, event.ClusterID{1}, 1)
-				expected := log.Tip()
+				expected := log.LogPosition()
 				publishBatches(t, log, 1, 30) // They displace the first batches from the memory.
 				batches, err := log.ReadBatches(t.Context(), expected.Index, 1)
-				if requireNoError(t, err); batches[0].Tip() != expected {
-					t.Errorf("the cache has %+v, expected %+v", batches[0].Tip(), expected)
+				if requireNoError(t, err); batches[0].LogPosition() != expected {
+					t.Errorf("the cache has %+v, expected %+v", batches[0].LogPosition(), expected)
 				}
 				requireNoError(t, stop())
 			})
@@ -148,13 +148,15 @@ func TestCacheOfOtherHistoryIsDiscarded(t *testing.T) {
 	}
 }
 
-// testLeader confirms its log's tip. Followers send it no other operation.
+// testLeader confirms its log's log position. Followers send it no other operation.
 type testLeader struct {
 	uplink.Leader
 	log *feed.Log
 }
 
-func (l testLeader) ConfirmCommit(context.Context) (event.Tip, error) { return l.log.Tip(), nil }
+func (l testLeader) ConfirmCommit(context.Context) (event.LogPosition, error) {
+	return l.log.LogPosition(), nil
+}
 
 func (testLeader) ListVoters() []service.Endpoint { return nil }
 
@@ -176,7 +178,7 @@ func startLeader(t *testing.T, isFeedDown *atomic.Bool) (log *feed.Log, address 
 	requireNoError(t, err)
 	t.Cleanup(host.Close)
 	requireNoError(t, host.Identity.AdoptClusterID(event.ClusterID{1}))
-	log = host.NewFeed(nil, event.Tip{})
+	log = host.NewFeed(nil, event.LogPosition{})
 	publishBatches(t, log, 1, 1)
 	server := uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: testLeader{log: log}, Client: host.Uplink, Logger: discardLogger,
@@ -236,7 +238,7 @@ func TestFirstReadAfterRestartCoversEarlierCommits(t *testing.T) {
 		var status service.Status
 		getJSON(t, "http://"+listening.HTTPListenAddress+"/v1/events?from=0", &page)
 		getJSON(t, "http://"+listening.HTTPListenAddress+"/v1/status", &status)
-		if end := log.Tip().EndOffset; page.NextOffset != end || status.EndOffset != end || status.State != service.StateServing {
+		if end := log.LogPosition().EndOffset; page.NextOffset != end || status.EndOffset != end || status.State != service.StateServing {
 			t.Errorf("the page ends at %d and the status is %+v; expected offset %d", page.NextOffset, status, end)
 		}
 		config.HTTPListenAddress = "127.0.0.1:0"

@@ -19,7 +19,7 @@ func Run(ctx context.Context, config member.Config) error {
 		return err
 	}
 	defer host.Close()
-	log := host.NewFeed(nil, event.Tip{})
+	log := host.NewFeed(nil, event.LogPosition{})
 	defer member.StartComponent(log.Run)()
 	host.Metrics.RegisterGateway(host.Uplink.GetHealth)
 	return host.Serve(ctx, member.Role{

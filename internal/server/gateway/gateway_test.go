@@ -32,7 +32,9 @@ func (l manualLeader) AppendInChain(_ event.Append, _ chain.Position, _ time.Tim
 
 func (l manualLeader) ListVoters() []service.Endpoint { return []service.Endpoint{l.self} }
 
-func (manualLeader) ConfirmCommit(context.Context) (event.Tip, error) { return event.Tip{}, nil }
+func (manualLeader) ConfirmCommit(context.Context) (event.LogPosition, error) {
+	return event.LogPosition{}, nil
+}
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

@@ -10,6 +10,6 @@ import (
 // NewFileSystem returns the real file system, which frees removed files as the Scheduler allows.
 func (h *Host) NewFileSystem() vfs.FS {
 	return vfs.NewPacedOS(func(byteCount int) {
-		_ = h.Scheduler.WaitForTurn(context.Background(), background.Step{Class: background.ClassDeallocation, ByteCount: byteCount}) // The context never ends.
+		_ = h.Scheduler.WaitForBudget(context.Background(), background.Step{Class: background.ClassDeallocation, ByteCount: byteCount}) // The context never ends.
 	})
 }

@@ -44,7 +44,7 @@ type Host struct {
 	hasSelectedCluster atomic.Bool
 	// acceptedSeeds has the addresses that checkSeed need not ask again. initialOrigin is set before gossip runs.
 	acceptedSeeds sync.Map
-	initialOrigin *service.Origin
+	initialOrigin *service.LeaderIdentity
 	// isSelectionProvisional is true if selectCluster had no majority of all seeds. It is set before gossip runs.
 	isSelectionProvisional bool
 }
@@ -96,12 +96,12 @@ func Open(config Config) (*Host, error) {
 		uplinkConfig.ReportSlowness = h.reportSlowness
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)
-	h.Uplink.SetOrigin(config.Voters, event.Tip{})
+	h.Uplink.SetOrigin(config.Voters, event.LogPosition{})
 	h.hasSelectedCluster.Store(len(h.listSeedAddresses()) == 0)
 	h.State = logstate.NewClient(h.Uplink)
 	voterAddresses := map[string]string{}
 	h.Membership.Subscribe(func(changed service.Member) {
-		// A refresh redials at once. For an accusation, every member would dial a voter that is down.
+		// A refresh redials at once. For a suspicion report, every member would dial a voter that is down.
 		if changed.Role == service.RoleVoter && (changed.State == service.Alive || changed.Address != voterAddresses[changed.Name]) {
 			voterAddresses[changed.Name] = changed.Address
 			h.Uplink.RefreshVoters()
@@ -141,7 +141,7 @@ func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
 
 // NewFeed returns this member's view of the committed log, which the role must Run.
 // Call it before Serve. store is nil on gateways.
-func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
+func (h *Host) NewFeed(store feed.Store, committed event.LogPosition) *feed.Log {
 	h.log = feed.New(feed.Config{
 		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.Memory.TailBytes, ColdBatchBytes: int(h.Config.Memory.ColdBatchBytes), Dialer: h.Dialer,
 		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, GetLeaderHash: h.Uplink.GetLeaderHash,

@@ -12,7 +12,7 @@ type seedReport struct {
 	address, name string
 	// clusterID is zero, origin is nil and voters is empty while the seed does not know them.
 	clusterID event.ClusterID
-	origin    *service.Origin
+	origin    *service.LeaderIdentity
 	voters    service.VoterSet
 	// formerAddresses is service.Status.FormerVoterAddresses.
 	formerAddresses []string

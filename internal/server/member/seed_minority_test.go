@@ -14,7 +14,7 @@ func makeVoterReport(address, voterAddresses, formerAddresses string) seedReport
 	for voterAddress := range strings.FieldsSeq(voterAddresses) {
 		report.voters = append(report.voters, service.Endpoint{Name: voterAddress[1:], Address: voterAddress})
 	}
-	report.origin = &service.Origin{Leader: report.voters[0]}
+	report.origin = &service.LeaderIdentity{Leader: report.voters[0]}
 	return report
 }
 

@@ -14,7 +14,7 @@ func TestOnlyAMajorityOfAllSeedsEndsAProvisionalSelection(t *testing.T) {
 		for _, name := range []string{"1", "2", "3"} {
 			voter := service.Endpoint{Name: name, Address: text[1:2] + ":" + name}
 			if report.voters = append(report.voters, voter); name == text[2:] {
-				report.origin = &service.Origin{Leader: voter}
+				report.origin = &service.LeaderIdentity{Leader: voter}
 			}
 		}
 		return report

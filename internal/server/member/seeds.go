@@ -60,12 +60,12 @@ func (h *Host) selectCluster(ctx context.Context, readCachePosition func() Cache
 				delay = backoff.AddJitter(searchBackoff.Min, rand.Float64())
 				break
 			}
-			h.adoptChoice(choice, reports, cached.Tip)
+			h.adoptChoice(choice, reports, cached.LogPosition)
 			h.isSelectionProvisional = 2*choice.supportCount <= len(addresses)
 			return true
 		case !choice.chosen.namesVoter() && slices.ContainsFunc(reports, func(report seedReport) bool { return report.isVersion1 }):
 			h.Uplink.UseGossipAddresses()
-			h.adoptChoice(choice, reports, cached.Tip)
+			h.adoptChoice(choice, reports, cached.LogPosition)
 			return true
 		default:
 			h.seedWarning.Store(nil)
@@ -108,8 +108,8 @@ func (h *Host) searchLostLeader(ctx context.Context) {
 	}
 }
 
-// adoptChoice makes the voters prove that they hold cachedTip, unless that is zero.
-func (h *Host) adoptChoice(choice seedChoice, reports []seedReport, cachedTip event.Tip) {
+// adoptChoice makes the voters prove that they hold cachedLogPosition, unless that is zero.
+func (h *Host) adoptChoice(choice seedChoice, reports []seedReport, cachedLogPosition event.LogPosition) {
 	h.seedWarning.Store(nil)
 	// Without a leader or a rival, the ID stays open: the voters may yet be restored.
 	origin := choice.chosen.origin
@@ -117,9 +117,9 @@ func (h *Host) adoptChoice(choice seedChoice, reports []seedReport, cachedTip ev
 		_ = h.Identity.AdoptClusterID(choice.chosen.clusterID) // No voter has been dialed, so no other ID is adopted.
 	}
 	if origin != nil {
-		cachedTip = cmp.Or(cachedTip, origin.Commit)
+		cachedLogPosition = cmp.Or(cachedLogPosition, origin.Commit)
 	}
-	h.setOrigin(choice.chosen, cachedTip)
+	h.setOrigin(choice.chosen, cachedLogPosition)
 	h.initialOrigin = origin
 	for _, report := range reports {
 		if !report.contradicts(choice.chosen) {
@@ -129,7 +129,7 @@ func (h *Host) adoptChoice(choice seedChoice, reports []seedReport, cachedTip ev
 }
 
 // setOrigin states no voters if chosen names only the leader, because two such sets would contradict each other.
-func (h *Host) setOrigin(chosen seedReport, commit event.Tip) {
+func (h *Host) setOrigin(chosen seedReport, commit event.LogPosition) {
 	if len(chosen.voters) > 0 {
 		h.Uplink.SetOrigin(chosen.listVoters(), commit)
 		return

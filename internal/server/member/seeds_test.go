@@ -16,7 +16,7 @@ func TestChooseCluster(t *testing.T) {
 			report.clusterID = event.ClusterID{text[0]}
 		}
 		if text[1] != '-' {
-			report.origin = &service.Origin{Leader: service.Endpoint{Name: "voter-1", Address: text[1:]}}
+			report.origin = &service.LeaderIdentity{Leader: service.Endpoint{Name: "voter-1", Address: text[1:]}}
 		}
 		return report
 	}
@@ -56,7 +56,7 @@ func TestSeedsWithoutALeaderCountForTheirVoters(t *testing.T) {
 			report.voters = append(report.voters, service.Endpoint{Name: name, Address: text[1:2] + ":" + name})
 		}
 		if text[2] == 'L' {
-			report.origin = &service.Origin{Leader: report.voters[0]}
+			report.origin = &service.LeaderIdentity{Leader: report.voters[0]}
 		}
 		return report
 	}
@@ -87,14 +87,14 @@ func TestSeedsWithoutALeaderCountForTheirVoters(t *testing.T) {
 
 func TestSeedReportListsTheLatestAddressOfEachVoter(t *testing.T) {
 	moved, leader := service.Endpoint{Name: "a", Address: "new:1"}, service.Endpoint{Name: "b", Address: "new:2"}
-	report := seedReport{voters: service.VoterSet{{Name: "a", Address: "old:1"}, {Name: "b", Address: "old:2"}, moved}, origin: &service.Origin{Leader: leader}}
+	report := seedReport{voters: service.VoterSet{{Name: "a", Address: "old:1"}, {Name: "b", Address: "old:2"}, moved}, origin: &service.LeaderIdentity{Leader: leader}}
 	if voters, expected := report.listVoters(), []service.Endpoint{leader, moved}; !slices.Equal(voters, expected) {
 		t.Errorf("listVoters returned %v, expected %v", voters, expected)
 	}
 }
 
 func TestOnlyAMajorityOrAnAcceptedSeedConfirmsALeader(t *testing.T) {
-	following := seedReport{clusterID: event.ClusterID{1}, origin: &service.Origin{Leader: service.Endpoint{Name: "voter-1", Address: "new"}}}
+	following := seedReport{clusterID: event.ClusterID{1}, origin: &service.LeaderIdentity{Leader: service.Endpoint{Name: "voter-1", Address: "new"}}}
 	leaderless := seedReport{clusterID: event.ClusterID{1}}
 	for name, test := range map[string]struct {
 		reports              []seedReport

@@ -43,8 +43,8 @@ type Role struct {
 
 // CachePosition is the history that a follower's cache holds. It is zero if the cache is empty.
 type CachePosition struct {
-	ClusterID event.ClusterID
-	Tip       event.Tip
+	ClusterID   event.ClusterID
+	LogPosition event.LogPosition
 }
 
 // Serve runs gossip, the uplink, the APIs and role.Handlers until ctx ends or the HTTP listener

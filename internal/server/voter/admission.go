@@ -83,7 +83,7 @@ func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
 		return err
 	}
 	decoder := wire.NewDecoder(payload)
-	peer := event.DecodeTip(decoder)
+	peer := event.DecodeLogPosition(decoder)
 	var peerReport recognitionReport
 	if conn.Version() >= wire.Version3 {
 		peerReport = decodeRecognitionReport(decoder)
@@ -93,10 +93,10 @@ func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
 	}
 	var verdict []byte
 	isArchiveUnreadable := false
-	if raft.HasDiverged(own, peer, func(index event.Index) (event.Tip, bool) {
-		tip, isFound := m.consensus.findCommittedTip(index)
+	if raft.HasDiverged(own, peer, func(index event.Index) (event.LogPosition, bool) {
+		logPosition, isFound := m.consensus.findCommittedLogPosition(index)
 		isArchiveUnreadable = !isFound && m.consensus.tieredLog.IsArchived(feedplan.AtIndex(index))
-		return tip, isFound
+		return logPosition, isFound
 	}) || isOriginal {
 		verdict = []byte{1}
 	}
@@ -159,18 +159,18 @@ func exchangeFrames(conn *transport.Conn, kind transport.Kind, payload []byte) (
 // A voter in PhaseRestoring may still have a copy's batches that are older than its peers' local windows.
 func (c *consensus) isVerified() bool { return c.getSummary().Phase == raft.PhaseVerified }
 
-// findCommittedTip reads only this voter's own log, because other members may have another history.
-func (c *consensus) findCommittedTip(index event.Index) (event.Tip, bool) {
+// findCommittedLogPosition reads only this voter's own log, because other members may have another history.
+func (c *consensus) findCommittedLogPosition(index event.Index) (event.LogPosition, bool) {
 	c.mutex.Lock()
-	tip, isFound := c.replica.FindRecentTip(index)
+	logPosition, isFound := c.replica.FindRecentLogPosition(index)
 	c.mutex.Unlock()
 	if isFound {
-		return tip, true
+		return logPosition, true
 	}
 	if base := c.tieredLog.Base(); index == base.Index {
 		return base, true
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), tipLookupTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), logPositionLookupTimeout)
 	defer cancel()
 	result := make(chan []event.Batch, 1)
 	go func() {
@@ -186,11 +186,11 @@ func (c *consensus) findCommittedTip(index event.Index) (event.Tip, bool) {
 	select {
 	case batches := <-result:
 		if len(batches) > 0 {
-			return batches[0].Tip(), true
+			return batches[0].LogPosition(), true
 		}
 	case <-ctx.Done():
 	}
-	return event.Tip{}, false
+	return event.LogPosition{}, false
 }
 
 // describeMismatch returns the warning about the voter name, whose peerLane has mismatch.

@@ -29,7 +29,7 @@ func (c *consensus) runCatchUp(ctx context.Context) {
 	}
 }
 
-func (c *consensus) pullBatches(ctx context.Context, after event.Tip) error {
+func (c *consensus) pullBatches(ctx context.Context, after event.LogPosition) error {
 	isPullSuspended := c.tieredLog.isPullSuspended.Load
 	if isPullSuspended() {
 		return errInstallRefused

@@ -32,7 +32,7 @@ type checkpointDownload struct {
 // copyCurrentCheckpoint returns a complete copy. If the source removes segments during the first
 // pass, a second one adds the changed files of a newer checkpoint, which leaves less to replay.
 func (d *checkpointDownload) copyCurrentCheckpoint() (staged *voterstore.CheckpointCopy, err error) {
-	var stagedBase event.Tip
+	var stagedBase event.LogPosition
 	for range maxPassCount {
 		reply, err := callSource(d.conn, frameOpen)
 		if err != nil {
@@ -62,7 +62,7 @@ func (d *checkpointDownload) copyCurrentCheckpoint() (staged *voterstore.Checkpo
 	return staged, nil
 }
 
-func (d *checkpointDownload) copyChunks(staged *voterstore.CheckpointCopy, base event.Tip) error {
+func (d *checkpointDownload) copyChunks(staged *voterstore.CheckpointCopy, base event.LogPosition) error {
 	getNextChunk, stop := iter.Pull(staged.ListMissingChunks(checkpointChunkBytes))
 	defer stop()
 	progress, startTime := service.CatchUpProgress{TargetEndOffset: base.EndOffset}, time.Now()

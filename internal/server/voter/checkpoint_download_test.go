@@ -103,9 +103,9 @@ var sharedRun = voterstore.CheckpointFile{Path: "index/shared", ContentID: 1, Si
 func TestDownloadContinuesWithOneNewerCheckpointWhileSegmentsAreRemoved(t *testing.T) {
 	for _, isCommitSlow := range []bool{false, true} {
 		source := scriptedSource{isCommitSlow: isCommitSlow, checkpoints: []voterstore.Checkpoint{
-			{Base: event.Tip{Index: 10}, Files: []voterstore.CheckpointFile{sharedRun, {Path: "index/merged", ContentID: 2, Size: 100}}},
-			{Base: event.Tip{Index: 20}, Files: []voterstore.CheckpointFile{sharedRun, {Path: "index/new", ContentID: 3, Size: checkpointChunkBytes}}},
-			{Base: event.Tip{Index: 30}, Files: []voterstore.CheckpointFile{sharedRun}},
+			{Base: event.LogPosition{Index: 10}, Files: []voterstore.CheckpointFile{sharedRun, {Path: "index/merged", ContentID: 2, Size: 100}}},
+			{Base: event.LogPosition{Index: 20}, Files: []voterstore.CheckpointFile{sharedRun, {Path: "index/new", ContentID: 3, Size: checkpointChunkBytes}}},
+			{Base: event.LogPosition{Index: 30}, Files: []voterstore.CheckpointFile{sharedRun}},
 		}}
 		source.requireDownload(t)
 		// The last chunk of sharedRun is read twice, because a resumed copy distrusts its last sync interval.

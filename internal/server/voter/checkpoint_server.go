@@ -81,7 +81,7 @@ func (s *checkpointSession) answerRequest(ctx context.Context, request transport
 		position := voterstore.CheckpointPosition{FileIndex: int(decoder.ReadUvarint()), Offset: int64(decoder.ReadUvarint())}
 		s.source.CloseFilesBefore(position.FileIndex)
 		// A quorum that waits for the receiver commits nothing, which lifts the rate.
-		if err := s.log.host.Scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassCheckpoint, ByteCount: checkpointChunkBytes}); err != nil {
+		if err := s.log.host.Scheduler.WaitForBudget(ctx, background.Step{Class: background.ClassCheckpoint, ByteCount: checkpointChunkBytes}); err != nil {
 			return nil, err
 		}
 		chunk, err := s.source.ReadChunk(position, checkpointChunkBytes)

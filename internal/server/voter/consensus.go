@@ -250,7 +250,7 @@ func (c *consensus) handleMessage(conn *transport.Conn, message *raft.Message) {
 func (c *consensus) proposeBatch(batch event.Batch) (isAccepted bool) {
 	c.applyInput(func(now clock.Instant) {
 		if isAccepted = c.replica.Propose(now, batch); isAccepted {
-			c.commitTimer.RecordProposal(now, batch.Tip())
+			c.commitTimer.RecordProposal(now, batch.LogPosition())
 		}
 	})
 	return isAccepted

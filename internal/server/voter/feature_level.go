@@ -38,15 +38,15 @@ func (f *featureLevel) getHealth() raft.Health {
 	isKnown := f.refreshFromState()
 	// The identity also has the levels that peers stated.
 	level, _ := f.consensus.state.GetFeatureLevel()
-	return raft.Health{IsUnfitToLead: !isKnown, IsFeatureLevelUnknown: !isKnown, FeatureLevel: level}
+	return raft.Health{IsIneligible: !isKnown, IsFeatureLevelUnknown: !isKnown, FeatureLevel: level}
 }
 
 // refreshFromState reports whether this voter knows the level of its whole committed log. Until
 // then it must not lead, because its sequencer would apply the rules of a lower level.
 func (f *featureLevel) refreshFromState() (isKnown bool) {
-	level, tip := f.consensus.state.GetFeatureLevel()
+	level, logPosition := f.consensus.state.GetFeatureLevel()
 	f.consensus.identity.RaiseFeatureLevel(level)
-	return tip.Index >= f.startIndex || f.consensus.identity.FeatureLevel() == wire.MaxFeatureLevel
+	return logPosition.Index >= f.startIndex || f.consensus.identity.FeatureLevel() == wire.MaxFeatureLevel
 }
 
 // observeCommitted runs before the sequencer learns of the commit.

@@ -17,16 +17,16 @@ type leaderService struct {
 }
 
 // ConfirmCommit waits for a heartbeat round that begins after the call.
-func (l leaderService) ConfirmCommit(ctx context.Context) (event.Tip, error) {
+func (l leaderService) ConfirmCommit(ctx context.Context) (event.LogPosition, error) {
 	c := l.consensus
 	var read node.Read
 	var err error
 	if c.applyInput(func(now clock.Instant) { read, err = c.node.StartRead(now) }); err != nil {
-		return event.Tip{}, err
+		return event.LogPosition{}, err
 	}
 	summary, err := c.waitUntil(ctx, read.IsDecided)
 	if err != nil {
-		return event.Tip{}, problem.Errorf(problem.NoQuorum, "no majority of voters confirmed the leader in time; retry later")
+		return event.LogPosition{}, problem.Errorf(problem.NoQuorum, "no majority of voters confirmed the leader in time; retry later")
 	}
 	return read.GetResult(&summary)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-func (t *tieredLog) GetBase() event.Tip { return t.Base() }
+func (t *tieredLog) GetBase() event.LogPosition { return t.Base() }
 
 func (t *tieredLog) GetFreeBytes() int64 {
 	freeBytes, _ := vfs.OS.GetFreeBytes(t.host.Config.DataDirectory) // reportHealth stops the voter on this error.

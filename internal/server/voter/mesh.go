@@ -229,7 +229,7 @@ func (m *mesh) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 		if message.From == id {
 			nonce = message.Nonce
 		}
-		if m.consensus.handleMessage(conn, &message); message.Kind == raft.KindPresence && m.isRetired() {
+		if m.consensus.handleMessage(conn, &message); message.Kind == raft.KindKeepalive && m.isRetired() {
 			return errors.New("this voter has retired")
 		}
 	}

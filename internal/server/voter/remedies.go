@@ -41,10 +41,10 @@ const incompleteRestoreText = "If a voter has an incomplete copy of the result o
 	"empty its data and runtime directories, and copy the result again"
 
 var remedies = map[raft.WaitReason]remedy{
-	raft.WaitReasonFounders: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
-	raft.WaitReasonFounderProposals: {text: "a new cluster forms only when all its voters propose it, and these have started but do not: MISSING; " +
+	raft.WaitReasonInitialVoters: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
+	raft.WaitReasonInitialVoterProposals: {text: "a new cluster forms only when all its voters propose it, and these have started but do not: MISSING; " +
 		"check that they run and reach all voters, and follow their warnings. " + incompleteRestoreText},
-	raft.WaitReasonFounderLogs: {text: "the logs of MISSING end differently from this voter's, so no cluster can form; " +
+	raft.WaitReasonInitialVoterLogs: {text: "the logs of MISSING end differently from this voter's, so no cluster can form; " +
 		"stop all voters, and give each an empty data directory and the result of the same `quorlog restore`"},
 	raft.WaitReasonNoEstablishedPeer: {text: "this voter lost its data directory and no reachable voter knows the cluster; start a voter that has its data. " +
 		incompleteRestoreText + ". To abandon the log and start an empty one, stop all members and empty their data and runtime directories"},

@@ -58,7 +58,7 @@ func (s *storage) repairRange(ctx context.Context, damaged segment.Range) error 
 
 func (s *storage) scrubLog(ctx context.Context) error {
 	step := background.Step{Class: background.ClassScrub, ByteCount: scrubStepBytes}
-	for ctx.Err() == nil && s.consensus.scheduler.WaitForTurn(ctx, step) == nil {
+	for ctx.Err() == nil && s.consensus.scheduler.WaitForBudget(ctx, step) == nil {
 		progress, err := s.store.ScrubNext(scrubStepBytes)
 		if errors.Is(err, vfs.ErrWriteFailed) {
 			return err

@@ -14,7 +14,7 @@ import (
 // A checkpoint is copied during an outage of the archive too, which may have lost them.
 // That includes the last batches, which may be committed although this voter has not learned of it.
 func (t *tieredLog) retainSegments(limit event.Index) error {
-	if base, through := t.Base().Index, min(limit, t.Tip().Index); through > base {
+	if base, through := t.Base().Index, min(limit, t.LogPosition().Index); through > base {
 		return voterstore.RetainSegments(t.host.Config.DataDirectory, base, through)
 	}
 	return nil

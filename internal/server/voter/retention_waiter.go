@@ -12,10 +12,10 @@ import (
 // of the index, which needs free space itself.
 type retentionWaiter struct {
 	isRemovalOverdue func() bool
-	getBase          func() event.Tip
+	getBase          func() event.LogPosition
 	// deadline is retentionTimeout after the first wait at base.
 	deadline time.Time
-	base     event.Tip
+	base     event.LogPosition
 }
 
 func (w *retentionWaiter) waitForRemoval(ctx context.Context) {

@@ -20,7 +20,7 @@ func (c *consensus) requireFence(handler transport.Handler) transport.Handler {
 	}
 }
 
-func (c *consensus) getCatchUpTarget() event.Tip {
+func (c *consensus) getCatchUpTarget() event.LogPosition {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.replica.GetCatchUpTarget()
@@ -36,7 +36,7 @@ func (c *consensus) getPeerEndpoint(id raft.VoterID) service.Endpoint {
 func (c *consensus) verifyPeer(ctx context.Context, id raft.VoterID) error {
 	ctx, cancel := context.WithTimeout(ctx, sourceProofTimeout)
 	defer cancel()
-	return c.log.VerifySource(ctx, c.getPeerEndpoint(id), func(ctx context.Context, minIndex event.Index) (event.Tip, error) {
+	return c.log.VerifySource(ctx, c.getPeerEndpoint(id), func(ctx context.Context, minIndex event.Index) (event.LogPosition, error) {
 		// The peer may have heard of a commit first.
 		ctx, cancel := context.WithTimeout(ctx, raft.PauseTimeout)
 		defer cancel()

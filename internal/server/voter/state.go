@@ -9,7 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-func openState(host *member.Host, log logstate.Log, getLogBase func() event.Tip) *logstate.Replica {
+func openState(host *member.Host, log logstate.Log, getLogBase func() event.LogPosition) *logstate.Replica {
 	return logstate.OpenReplica(logstate.Config{
 		FS: vfs.OS, DataDirectory: host.Config.DataDirectory, GetClusterID: host.Identity.ClusterID,
 		Log: log, GetLogBase: getLogBase, FetchSnapshot: host.State.FetchSnapshot, Logger: host.Config.Logger,

@@ -93,12 +93,12 @@ func (s *storage) reportHealth(ctx context.Context) error {
 		s.isFull.Store(!hasFreeSpace)
 		health := c.features.getHealth()
 		health.IsStorageFull = !hasFreeSpace
-		health.IsUnfitToLead = health.IsUnfitToLead || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()
+		health.IsIneligible = health.IsIneligible || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()
 		isImpaired := s.isImpaired()
 		c.applyInput(func(clock.Instant) {
 			// An impaired leader transfers, and no impaired voter succeeds it. Without a leader such a voter
 			// still campaigns, because it may have the longest log, and part of the service is better than none.
-			health.IsUnfitToLead = health.IsUnfitToLead || isImpaired && c.node.Summary.Leader != raft.NoVoter
+			health.IsIneligible = health.IsIneligible || isImpaired && c.node.Summary.Leader != raft.NoVoter
 			health.HasDivergedPeer = c.mesh.hasDivergedPeerLocked()
 			c.replica.SetHealth(health)
 			if c.isRecoveringLocked() {

@@ -13,8 +13,8 @@ import (
 const idleLogInterval = 500 * time.Millisecond
 
 func (s *storage) recordIdleLog(ctx context.Context) error {
-	for previous := s.store.Log().Tip(); notify.Sleep(ctx, idleLogInterval); previous = s.store.Log().Tip() {
-		if s.store.Log().Tip() == previous && !s.recordSyncedIndex() {
+	for previous := s.store.Log().LogPosition(); notify.Sleep(ctx, idleLogInterval); previous = s.store.Log().LogPosition() {
+		if s.store.Log().LogPosition() == previous && !s.recordSyncedIndex() {
 			notify.Sleep(ctx, time.Minute)
 		}
 	}

@@ -17,8 +17,8 @@ const (
 	unacknowledgedTimeout = 250 * time.Millisecond
 	// fallbackLifetime bounds a connection to an address other than that of the voter's incarnation.
 	fallbackLifetime = 2 * time.Second
-	// tipLookupTimeout keeps a hung disk or archive from isolating the voter.
-	tipLookupTimeout = dialTimeout / 2
+	// logPositionLookupTimeout keeps a hung disk or archive from isolating the voter.
+	logPositionLookupTimeout = dialTimeout / 2
 	// sourceProofTimeout allows for a read of the archive.
 	sourceProofTimeout = 5 * time.Second
 	// Gossip names a voter that was slow at minSlowCheckCount consecutive checks.

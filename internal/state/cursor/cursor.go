@@ -68,7 +68,7 @@ func (s Store) ListCursors(ctx context.Context, prefix string) ([]service.Cursor
 }
 
 // IssueTicket implements service.CursorStore.
-func (s Store) IssueTicket(ctx context.Context) (event.WriteTicket, error) {
+func (s Store) IssueTicket(ctx context.Context) (event.IdempotencyToken, error) {
 	return s.State.IssueTicket(ctx)
 }
 
@@ -84,13 +84,13 @@ func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (writ
 	if err != nil {
 		return written, err
 	}
-	if write.Ticket != (event.WriteTicket{}) {
+	if write.Ticket != (event.IdempotencyToken{}) {
 		if err := s.checkTicket(ctx, write.Ticket); err != nil {
 			return written, err
 		}
 		return s.writeWithTicket(ctx, write)
 	}
-	err = s.State.RunWithTicket(ctx, func(ctx context.Context, ticket event.WriteTicket) (err error) {
+	err = s.State.RunWithTicket(ctx, func(ctx context.Context, ticket event.IdempotencyToken) (err error) {
 		write.Ticket = ticket
 		written, err = s.writeWithTicket(ctx, write)
 		return err
@@ -100,7 +100,7 @@ func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (writ
 
 // checkTicket refuses a client's ticket whose BaseIndex has not committed, which would outlast a
 // change of the owner after writeWithTicket has checked it. An admin needs no such check.
-func (s Store) checkTicket(ctx context.Context, ticket event.WriteTicket) error {
+func (s Store) checkTicket(ctx context.Context, ticket event.IdempotencyToken) error {
 	if auth.GetGrant(ctx).IsAdmin() {
 		return nil
 	}
@@ -168,13 +168,13 @@ func (s Store) checkOffset(ctx context.Context, nextOffset event.Offset) error {
 	return err
 }
 
-// DescribeEntries converts the entries under logstate.CursorPrefix, for a log that ends at tip.
+// DescribeEntries converts the entries under logstate.CursorPrefix, for a log that ends at log position.
 // It omits those that it cannot decode. The result is never nil.
-func DescribeEntries(entries []service.StateEntry, tip event.Tip) []service.CursorStatus {
+func DescribeEntries(entries []service.StateEntry, logPosition event.LogPosition) []service.CursorStatus {
 	statuses := make([]service.CursorStatus, 0, len(entries))
 	for _, entry := range entries {
 		if decoded, err := decodeCursor(entry); err == nil {
-			statuses = append(statuses, service.CursorStatus{Cursor: decoded, Lag: uint64(tip.EndOffset - min(decoded.NextOffset, tip.EndOffset))})
+			statuses = append(statuses, service.CursorStatus{Cursor: decoded, Lag: uint64(logPosition.EndOffset - min(decoded.NextOffset, logPosition.EndOffset))})
 		}
 	}
 	return statuses

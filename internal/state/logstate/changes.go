@@ -63,7 +63,7 @@ func (s Server) serveChanges(ctx context.Context, query ChangeQuery) ([]byte, er
 			}
 		}
 		var reply wire.Encoder
-		reply.PutUvarint(uint64(machine.Tip().Index))
+		reply.PutUvarint(uint64(machine.LogPosition().Index))
 		encodeEntries(&reply, entries)
 		return reply.Buffer
 	})
@@ -72,24 +72,24 @@ func (s Server) serveChanges(ctx context.Context, query ChangeQuery) ([]byte, er
 // recentCommit holds the result of the latest confirmation. It is safe for concurrent use.
 type recentCommit struct {
 	mutex sync.Mutex
-	// tip covers everything that committed before startTime.
-	tip       event.Tip
-	startTime time.Time
+	// logPosition covers everything that committed before startTime.
+	logPosition event.LogPosition
+	startTime   time.Time
 }
 
-func (r *recentCommit) confirmCommit(ctx context.Context, confirmer service.CommitConfirmer, maxAge time.Duration) (event.Tip, error) {
+func (r *recentCommit) confirmCommit(ctx context.Context, confirmer service.CommitConfirmer, maxAge time.Duration) (event.LogPosition, error) {
 	r.mutex.Lock()
-	tip, startTime, now := r.tip, r.startTime, time.Now()
+	logPosition, startTime, now := r.logPosition, r.startTime, time.Now()
 	r.mutex.Unlock()
 	// The wall clock covers a suspension of the machine, and the monotonic clock a step of the wall clock.
 	if now.Sub(startTime) < maxAge && now.Round(0).Sub(startTime) < maxAge {
-		return tip, nil
+		return logPosition, nil
 	}
-	tip, err := confirmer.ConfirmCommit(ctx)
+	logPosition, err := confirmer.ConfirmCommit(ctx)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil && now.After(r.startTime) {
-		r.tip, r.startTime = tip, now
+		r.logPosition, r.startTime = logPosition, now
 	}
-	return tip, err
+	return logPosition, err
 }

@@ -46,10 +46,10 @@ func TestListChangesReturnsLaterWritesOfOnePrefixAlsoAfterARestart(t *testing.T)
 // slowConfirmer takes a second, and returns the number of its calls as the index.
 type slowConfirmer struct{ callCount event.Index }
 
-func (c *slowConfirmer) ConfirmCommit(context.Context) (event.Tip, error) {
+func (c *slowConfirmer) ConfirmCommit(context.Context) (event.LogPosition, error) {
 	c.callCount++
 	time.Sleep(time.Second)
-	return event.Tip{Index: c.callCount}, nil
+	return event.LogPosition{Index: c.callCount}, nil
 }
 
 func TestConfirmationAgeCountsFromTheStartOfItsRound(t *testing.T) {
@@ -60,8 +60,8 @@ func TestConfirmationAgeCountsFromTheStartOfItsRound(t *testing.T) {
 			maxAge        time.Duration
 			expectedIndex event.Index
 		}{{time.Hour, 1}, {2 * time.Second, 1}, {time.Second, 2}, {0, 3}} {
-			if tip, err := recent.confirmCommit(t.Context(), &confirmer, step.maxAge); err != nil || tip.Index != step.expectedIndex {
-				t.Fatalf("maxAge %s gave index %d and error %v, expected index %d", step.maxAge, tip.Index, err, step.expectedIndex)
+			if logPosition, err := recent.confirmCommit(t.Context(), &confirmer, step.maxAge); err != nil || logPosition.Index != step.expectedIndex {
+				t.Fatalf("maxAge %s gave index %d and error %v, expected index %d", step.maxAge, logPosition.Index, err, step.expectedIndex)
 			}
 		}
 	})

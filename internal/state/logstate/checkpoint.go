@@ -39,7 +39,7 @@ func ListCheckpointEntries(fileSystem vfs.FS, dataDirectory string, clusterID ev
 func ReadCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID) (*Machine, error) {
 	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, CheckpointFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return NewMachine(event.Tip{}), nil
+		return NewMachine(event.LogPosition{}), nil
 	} else if err != nil {
 		return nil, err
 	}

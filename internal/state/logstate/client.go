@@ -39,7 +39,7 @@ func (c *Client) WriteState(ctx context.Context, write service.StateWrite) (vers
 	if err := validateWrite(write); err != nil {
 		return 0, err
 	}
-	err = c.RunWithTicket(ctx, func(ctx context.Context, ticket event.WriteTicket) (err error) {
+	err = c.RunWithTicket(ctx, func(ctx context.Context, ticket event.IdempotencyToken) (err error) {
 		version, err = c.WriteRecord(ctx, event.ControlRecord{Ticket: ticket, StateWrite: write})
 		return err
 	})
@@ -47,7 +47,7 @@ func (c *Client) WriteState(ctx context.Context, write service.StateWrite) (vers
 }
 
 // RunWithTicket calls attempt with a new ticket until its result is not problem.StaleTicket.
-func (c *Client) RunWithTicket(ctx context.Context, attempt func(context.Context, event.WriteTicket) error) error {
+func (c *Client) RunWithTicket(ctx context.Context, attempt func(context.Context, event.IdempotencyToken) error) error {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
@@ -71,9 +71,9 @@ func (c *Client) RunWithTicket(ctx context.Context, attempt func(context.Context
 }
 
 // IssueTicket returns the ticket for one WriteRecord and its repetitions through any member.
-func (c *Client) IssueTicket(ctx context.Context) (event.WriteTicket, error) {
+func (c *Client) IssueTicket(ctx context.Context) (event.IdempotencyToken, error) {
 	commit, err := c.uplink.ConfirmCommit(ctx)
-	return event.WriteTicket{Nonce: rand.Uint64(), BaseIndex: commit.Index}, err
+	return event.IdempotencyToken{Nonce: rand.Uint64(), BaseIndex: commit.Index}, err
 }
 
 // WriteRecord is one attempt of WriteState. After problem.StaleTicket no copy of record has taken

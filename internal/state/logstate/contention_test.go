@@ -14,7 +14,7 @@ import (
 func TestContentionIsNoLossOfTheQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, _ := startReplica(t, &testLog{}, t.TempDir(), nil)
-		err := client.RunWithTicket(t.Context(), func(context.Context, event.WriteTicket) error {
+		err := client.RunWithTicket(t.Context(), func(context.Context, event.IdempotencyToken) error {
 			time.Sleep(700 * time.Millisecond)
 			return problem.StaleTicket
 		})

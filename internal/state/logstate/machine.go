@@ -19,11 +19,11 @@ import (
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
-// Machine is the state at one tip of the log. It is not safe for concurrent use.
+// Machine is the state at one log position of the log. It is not safe for concurrent use.
 type Machine struct {
-	tip     event.Tip
-	entries map[string]service.StateEntry
-	usages  [len(namespaces)]usage
+	logPosition event.LogPosition
+	entries     map[string]service.StateEntry
+	usages      [len(namespaces)]usage
 	// patternUsages has the results of GetCursorPattern as its keys.
 	patternUsages map[string]usage
 	// deletionIndexes holds the index of the latest deletion in each hash bucket of keys. Unlike
@@ -32,19 +32,19 @@ type Machine struct {
 	// writeIndexes holds, for each namespace, an index that no entry's version exceeds. Snapshots omit it.
 	writeIndexes [len(namespaces)]event.Index
 	results      resultWindow
-	// featureLevel is the highest among the batches through tip.
+	// featureLevel is the highest among the batches through log position.
 	featureLevel wire.FeatureLevel
 }
 
-// NewMachine returns the state of a log that has no control record through tip.
-func NewMachine(tip event.Tip) *Machine {
-	return &Machine{tip: tip, featureLevel: wire.FeatureLevel1, entries: map[string]service.StateEntry{}, patternUsages: map[string]usage{}, results: resultWindow{byNonce: map[uint64]result{}}}
+// NewMachine returns the state of a log that has no control record through log position.
+func NewMachine(logPosition event.LogPosition) *Machine {
+	return &Machine{logPosition: logPosition, featureLevel: wire.FeatureLevel1, entries: map[string]service.StateEntry{}, patternUsages: map[string]usage{}, results: resultWindow{byNonce: map[uint64]result{}}}
 }
 
-// Tip describes the last applied batch.
-func (m *Machine) Tip() event.Tip { return m.tip }
+// LogPosition describes the last applied batch.
+func (m *Machine) LogPosition() event.LogPosition { return m.logPosition }
 
-// FeatureLevel returns the cluster's feature level at Tip.
+// FeatureLevel returns the cluster's feature level at LogPosition.
 func (m *Machine) FeatureLevel() wire.FeatureLevel { return m.featureLevel }
 
 // Get returns the entry of key.
@@ -65,27 +65,27 @@ func (m *Machine) List(prefix string) (entries []service.StateEntry) {
 }
 
 // IsDecided reports whether no later record with ticket can take effect.
-func (m *Machine) IsDecided(ticket event.WriteTicket) bool { return m.results.isDecided(ticket) }
+func (m *Machine) IsDecided(ticket event.IdempotencyToken) bool { return m.results.isDecided(ticket) }
 
 // GetResult returns the version that a decided record wrote, or the error for its writer.
 func (m *Machine) GetResult(record event.ControlRecord) (event.Index, error) {
 	return m.results.getResult(record)
 }
 
-// Apply advances by the committed batch that follows Tip. After an error nothing has changed.
+// Apply advances by the committed batch that follows LogPosition. After an error nothing has changed.
 func (m *Machine) Apply(batch event.Batch) error {
-	if !batch.Follows(m.tip) {
-		return fmt.Errorf("batch %d does not follow the replicated state at index %d with checksum %x", batch.Index(), m.tip.Index, m.tip.Checksum)
+	if !batch.Follows(m.logPosition) {
+		return fmt.Errorf("batch %d does not follow the replicated state at index %d with checksum %x", batch.Index(), m.logPosition.Index, m.logPosition.Checksum)
 	}
 	records, err := batch.DecodeControlRecords()
 	if err != nil {
 		return err
 	}
-	m.tip, m.featureLevel = batch.Tip(), max(m.featureLevel, batch.FeatureLevel())
+	m.logPosition, m.featureLevel = batch.LogPosition(), max(m.featureLevel, batch.FeatureLevel())
 	m.registerTopics(batch)
 	for _, record := range records {
 		if !m.IsDecided(record.Ticket) && validateWrite(record.StateWrite) == nil {
-			m.results.add(record.Ticket.Nonce, result{verdict: m.applyRecord(record), index: m.tip.Index})
+			m.results.add(record.Ticket.Nonce, result{verdict: m.applyRecord(record), index: m.logPosition.Index})
 		}
 	}
 	return nil
@@ -106,7 +106,7 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		return verdictConditionFailed
 	case modificationIndex > record.Ticket.BaseIndex:
 		return verdictSuperseded
-	case !m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.tip.Index}, !exists && record.Value != nil):
+	case !m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.logPosition.Index}, !exists && record.Value != nil):
 		return verdictOverQuota
 	}
 	return verdictApplied

@@ -19,18 +19,18 @@ type testMachine struct {
 }
 
 func newTestMachine(t testing.TB) *testMachine {
-	return &testMachine{Machine: NewMachine(event.Tip{}), t: t}
+	return &testMachine{Machine: NewMachine(event.LogPosition{}), t: t}
 }
 
 func (m *testMachine) newRecord(key string, value []byte) event.ControlRecord {
 	m.lastNonce++
-	return event.ControlRecord{Ticket: event.WriteTicket{Nonce: m.lastNonce, BaseIndex: m.Tip().Index}, StateWrite: event.StateWrite{Key: key, Value: value}}
+	return event.ControlRecord{Ticket: event.IdempotencyToken{Nonce: m.lastNonce, BaseIndex: m.LogPosition().Index}, StateWrite: event.StateWrite{Key: key, Value: value}}
 }
 
 // commitRecords compares the result of the last record with expected.
 func (m *testMachine) commitRecords(expected error, records ...event.ControlRecord) event.Index {
 	m.t.Helper()
-	batch, err := event.ParseBatch(event.BuildControlBatch(m.Tip(), 1, 0, 0, records))
+	batch, err := event.ParseBatch(event.BuildControlBatch(m.LogPosition(), 1, 0, 0, records))
 	if err != nil || batch.EventCount() != 0 || m.Apply(batch) != nil {
 		m.t.Fatalf("the control batch is invalid: %v", err)
 	}
@@ -134,8 +134,8 @@ func FuzzControlRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoder := wire.NewDecoder(encoded)
 		if record := event.DecodeControlRecord(decoder); decoder.Finish() == nil {
-			batch := event.BuildControlBatch(event.Tip{}, 1, 0, 0, []event.ControlRecord{record})
-			if err := NewMachine(event.Tip{}).Apply(batch); err != nil || !bytes.HasSuffix(batch, encoded) {
+			batch := event.BuildControlBatch(event.LogPosition{}, 1, 0, 0, []event.ControlRecord{record})
+			if err := NewMachine(event.LogPosition{}).Apply(batch); err != nil || !bytes.HasSuffix(batch, encoded) {
 				t.Fatalf("the record does not round-trip: %v", err)
 			}
 		}

@@ -27,7 +27,7 @@ const (
 
 // Log is the committed log.
 type Log interface {
-	Tip() event.Tip
+	LogPosition() event.LogPosition
 	// ReadBatches waits until from is committed, and returns at least that batch.
 	ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error)
 }
@@ -39,8 +39,8 @@ type Config struct {
 	// GetClusterID returns zero until the voter knows its cluster.
 	GetClusterID func() event.ClusterID
 	Log          Log
-	// GetLogBase returns the tip before the first batch on this voter's disk. Earlier batches need the archive.
-	GetLogBase func() event.Tip
+	// GetLogBase returns the log position before the first batch on this voter's disk. Earlier batches need the archive.
+	GetLogBase func() event.LogPosition
 	// FetchSnapshot returns the leader's state.
 	FetchSnapshot func(context.Context) (*Machine, error)
 	Logger        *slog.Logger
@@ -72,25 +72,25 @@ func OpenReplica(config Config) *Replica {
 	return r
 }
 
-// List is Machine.List, with the tip that the entries reflect.
-func (r *Replica) List(prefix string) ([]service.StateEntry, event.Tip) {
+// List is Machine.List, with the log position that the entries reflect.
+func (r *Replica) List(prefix string) ([]service.StateEntry, event.LogPosition) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.machine.List(prefix), r.machine.Tip()
+	return r.machine.List(prefix), r.machine.LogPosition()
 }
 
-// GetFeatureLevel is Machine.FeatureLevel, with the tip that it reflects.
-func (r *Replica) GetFeatureLevel() (wire.FeatureLevel, event.Tip) {
+// GetFeatureLevel is Machine.FeatureLevel, with the log position that it reflects.
+func (r *Replica) GetFeatureLevel() (wire.FeatureLevel, event.LogPosition) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.machine.FeatureLevel(), r.machine.Tip()
+	return r.machine.FeatureLevel(), r.machine.LogPosition()
 }
 
-// EncodeSnapshot is Machine.Encode, with the snapshot's tip.
-func (r *Replica) EncodeSnapshot() ([]byte, event.Tip) {
+// EncodeSnapshot is Machine.Encode, with the snapshot's log position.
+func (r *Replica) EncodeSnapshot() ([]byte, event.LogPosition) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.machine.Encode(), r.machine.Tip()
+	return r.machine.Encode(), r.machine.LogPosition()
 }
 
 // WaitUntil calls isSatisfied after each change, until it returns true or ctx ends.
@@ -137,7 +137,7 @@ func (r *Replica) followLog(ctx context.Context) {
 	r.cancelRead = cancel
 	r.mutex.Unlock()
 	for readCtx.Err() == nil {
-		from := machine.Tip().Index + 1
+		from := machine.LogPosition().Index + 1
 		batches, err := r.config.Log.ReadBatches(readCtx, from, readBytes)
 		if err != nil && readCtx.Err() == nil {
 			r.config.Logger.Warn("cannot read the log for the replicated state; retrying", "batch_index", from, "error", err)
@@ -168,7 +168,7 @@ func (r *Replica) applyBatches(machine *Machine, batches []event.Batch) (isIntac
 
 func (r *Replica) discardStateLocked(cause error) {
 	r.config.Logger.Warn("rebuilding the replicated state", "error", cause)
-	r.replaceMachineLocked(NewMachine(event.Tip{}))
+	r.replaceMachineLocked(NewMachine(event.LogPosition{}))
 }
 
 func (r *Replica) replaceMachineLocked(machine *Machine) {
@@ -178,11 +178,11 @@ func (r *Replica) replaceMachineLocked(machine *Machine) {
 
 // IsBehind reports whether the state would become current only after a long replay, or one that depends on the archive.
 func (r *Replica) IsBehind() bool {
-	logTip, logBase := r.config.Log.Tip(), r.config.GetLogBase()
+	logLogPosition, logBase := r.config.Log.LogPosition(), r.config.GetLogBase()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	appliedIndex := r.machine.Tip().Index
-	return logTip.Index > appliedIndex+maxReplayBatches || appliedIndex < logBase.Index
+	appliedIndex := r.machine.LogPosition().Index
+	return logLogPosition.Index > appliedIndex+maxReplayBatches || appliedIndex < logBase.Index
 }
 
 // fetchSnapshotIfBehind spares a voter without a recent checkpoint from reading the whole log.
@@ -198,7 +198,7 @@ func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
 	defer r.changed.Notify()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if fetched.Tip().Index > r.machine.Tip().Index {
+	if fetched.LogPosition().Index > r.machine.LogPosition().Index {
 		r.replaceMachineLocked(fetched)
 	}
 }

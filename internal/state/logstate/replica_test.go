@@ -17,36 +17,38 @@ import (
 
 // testLog commits each record at once, and twice.
 type testLog struct {
-	changed notify.Broadcast
-	mutex   sync.Mutex
-	batches []event.Batch
-	tip     event.Tip
+	changed     notify.Broadcast
+	mutex       sync.Mutex
+	batches     []event.Batch
+	logPosition event.LogPosition
 	// Reads below firstIndex block.
 	firstIndex event.Index
-	base       event.Tip
+	base       event.LogPosition
 }
 
-func (l *testLog) Tip() event.Tip {
+func (l *testLog) LogPosition() event.LogPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.tip
+	return l.logPosition
 }
 
-func (l *testLog) getBase() event.Tip {
+func (l *testLog) getBase() event.LogPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.base
 }
 
-func (l *testLog) ConfirmCommit(context.Context) (event.Tip, error) { return l.Tip(), nil }
+func (l *testLog) ConfirmCommit(context.Context) (event.LogPosition, error) {
+	return l.LogPosition(), nil
+}
 
 func (l *testLog) submitRecord(record event.ControlRecord) error {
 	defer l.changed.Notify()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for range 2 {
-		batch := event.BuildControlBatch(l.tip, 1, 0, 0, []event.ControlRecord{record})
-		l.batches, l.tip = append(l.batches, batch), batch.Tip()
+		batch := event.BuildControlBatch(l.logPosition, 1, 0, 0, []event.ControlRecord{record})
+		l.batches, l.logPosition = append(l.batches, batch), batch.LogPosition()
 	}
 	return nil
 }
@@ -116,7 +118,7 @@ func countDamage(directory string, clusterID event.ClusterID) (count int) {
 
 func TestRestartReadsNoBatchBeforeCheckpoint(t *testing.T) {
 	log, directory := writeCheckpointedLog(t, "saved", 1)
-	log.firstIndex = log.tip.Index + 1
+	log.firstIndex = log.logPosition.Index + 1
 	client, _ := startReplica(t, log, directory, nil)
 	expectState(t, client, "saved")
 }
@@ -146,7 +148,7 @@ func TestCheckpointOffTheChecksumChainIsDiscarded(t *testing.T) {
 
 func TestEmptyVoterCopiesSnapshotInsteadOfTheLog(t *testing.T) {
 	log, directory := writeCheckpointedLog(t, "saved", maxReplayBatches)
-	log.firstIndex = log.tip.Index + 1
+	log.firstIndex = log.logPosition.Index + 1
 	leader, _ := startReplica(t, log, directory, nil)
 	client, _ := startReplica(t, log, t.TempDir(), leader)
 	expectState(t, client, "saved")
@@ -179,7 +181,7 @@ func TestContendedWritesSucceedAndInvalidOnesFail(t *testing.T) {
 
 func TestEmptyVoterCopiesSnapshotInsteadOfAShortArchivedLog(t *testing.T) {
 	log, directory := writeCheckpointedLog(t, "saved", 1)
-	log.firstIndex, log.base = log.tip.Index+1, log.tip
+	log.firstIndex, log.base = log.logPosition.Index+1, log.logPosition
 	leader, _ := startReplica(t, log, directory, nil)
 	client, _ := startReplica(t, log, t.TempDir(), leader)
 	expectState(t, client, "saved")

@@ -47,7 +47,7 @@ func (w *resultWindow) add(nonce uint64, added result) {
 
 // isDecided reports whether no further copy of ticket may take effect. A ticket's result has an
 // index above BaseIndex, so it can have been evicted only if evictedIndex is above BaseIndex too.
-func (w *resultWindow) isDecided(ticket event.WriteTicket) bool {
+func (w *resultWindow) isDecided(ticket event.IdempotencyToken) bool {
 	_, exists := w.byNonce[ticket.Nonce]
 	return exists || ticket.BaseIndex < w.evictedIndex
 }

@@ -137,11 +137,11 @@ func isSmallList(machine *Machine, prefix string) bool {
 }
 
 // encodeAtCommit calls encode once the replica covers commit.
-func (s Server) encodeAtCommit(ctx context.Context, commit event.Tip, encode func(*Machine) []byte) ([]byte, error) {
+func (s Server) encodeAtCommit(ctx context.Context, commit event.LogPosition, encode func(*Machine) []byte) ([]byte, error) {
 	var reply []byte
 	err := s.Replica.WaitUntil(ctx, func(machine *Machine) bool {
 		// A checkpoint beyond the end of the log has not been compared with the checksum chain yet.
-		if tip := machine.Tip(); tip == commit || tip.Index > commit.Index && tip.Index <= s.Replica.config.Log.Tip().Index {
+		if logPosition := machine.LogPosition(); logPosition == commit || logPosition.Index > commit.Index && logPosition.Index <= s.Replica.config.Log.LogPosition().Index {
 			reply = encode(machine)
 		}
 		return reply != nil

@@ -6,15 +6,15 @@ import (
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
-// Encode returns a snapshot, which is the same on all voters for one tip. It has no checksum.
+// Encode returns a snapshot, which is the same on all voters for one log position. It has no checksum.
 // Its version is the feature level, so a voter whose binary is too old for that refuses to start.
 //
-//	version u8 | tip | 256 deletion indexes uvarint | entries | evicted index uvarint |
+//	version u8 | log position | 256 deletion indexes uvarint | entries | evicted index uvarint |
 //	result count uvarint | (nonce u64, verdict u8, index uvarint)... in log order
 func (m *Machine) Encode() []byte {
 	var encoder wire.Encoder
 	encoder.PutUint8(uint8(m.featureLevel))
-	m.tip.Encode(&encoder)
+	m.logPosition.Encode(&encoder)
 	for _, index := range m.deletionIndexes {
 		encoder.PutUvarint(uint64(index))
 	}
@@ -37,7 +37,7 @@ func Decode(snapshot []byte) (*Machine, error) {
 	if decoder.Err() == nil && !level.IsSupported() {
 		return nil, wire.NewFormatError("the replicated state has feature level %d, expected 1 to %d", level, wire.MaxFeatureLevel)
 	}
-	m := NewMachine(event.DecodeTip(decoder))
+	m := NewMachine(event.DecodeLogPosition(decoder))
 	m.featureLevel = level
 	for bucket := range m.deletionIndexes {
 		m.deletionIndexes[bucket] = event.Index(decoder.ReadUvarint())

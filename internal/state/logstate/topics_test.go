@@ -18,7 +18,7 @@ func (m *testMachine) commitEvents(topics ...string) {
 		events = append(events, event.Event{Topic: topic})
 	}
 	request, appendErr := event.NewAppend("id", "", events...)
-	applyErr := m.Apply(event.BuildBatch(m.Tip(), 1, 0, 0, []event.Append{request}))
+	applyErr := m.Apply(event.BuildBatch(m.LogPosition(), 1, 0, 0, []event.Append{request}))
 	decoded, err := Decode(m.Encode())
 	if err = errors.Join(appendErr, applyErr, err); err != nil {
 		m.t.Fatal(err)

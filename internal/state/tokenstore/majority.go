@@ -107,7 +107,7 @@ func (s *Server) findStoredRecords(ctx context.Context, id auth.TokenID) (record
 		}
 	}
 	err = s.Replica.WaitUntil(ctx, func(machine *logstate.Machine) bool {
-		if machine.Tip().Index < commitIndex {
+		if machine.LogPosition().Index < commitIndex {
 			return false
 		}
 		entry, _ := machine.Get(key)

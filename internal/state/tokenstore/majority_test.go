@@ -22,7 +22,7 @@ func TestLookupFindsAnUncommittedRevocationAndCountsOnlyIntactLogs(t *testing.T)
 			FS: vfs.OS, DataDirectory: t.TempDir(), GetClusterID: func() (id event.ClusterID) { return id }, Logger: slog.New(slog.DiscardHandler),
 		}),
 		ListUncommittedBatches: func() (event.Index, []event.Batch) {
-			return 0, []event.Batch{event.BuildControlBatch(event.Tip{}, 1, 0, 0, []event.ControlRecord{write})}
+			return 0, []event.Batch{event.BuildControlBatch(event.LogPosition{}, 1, 0, 0, []event.ControlRecord{write})}
 		},
 	}
 	if stored, err := server.FindInMajority(record.ID); err != nil || !stored.IsRevoked {

@@ -59,10 +59,10 @@ func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
 	if err := s.waitForCurrentReplica(ctx); err != nil {
 		return err
 	}
-	entries, tip := s.Replica.List(keyPrefix)
+	entries, logPosition := s.Replica.List(keyPrefix)
 	for _, entry := range entries {
 		record, err := decodeRecord(entry.Value)
-		if err == nil && (record.hasExceededRetention(time.Now(), tip.Timestamp.Time()) || record.KeyID != "" && !s.Authenticator.HasKey(record.KeyID)) {
+		if err == nil && (record.hasExceededRetention(time.Now(), logPosition.Timestamp.Time()) || record.KeyID != "" && !s.Authenticator.HasKey(record.KeyID)) {
 			// The condition keeps a concurrent revocation. After a conflict the caller tries again.
 			_, err := s.State.WriteState(ctx, service.StateWrite{Key: entry.Key, Condition: event.StateCondition{Key: entry.Key, Version: entry.Version}})
 			if errors.Is(err, problem.VersionConflict) {

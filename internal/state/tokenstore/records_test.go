@@ -34,11 +34,11 @@ func TestListHoldsTwoLimitedTokensForEachOf9000Depots(t *testing.T) {
 			Limits: auth.Limits{Topics: []string{"parcel-scans", "returns"}, RequestIDPrefix: name + "/"},
 		}}
 		writes = append(writes, event.ControlRecord{
-			Ticket: event.WriteTicket{Nonce: uint64(index), BaseIndex: 1}, StateWrite: event.StateWrite{Key: keyPrefix + record.ID.String(), Value: record.encode()},
+			Ticket: event.IdempotencyToken{Nonce: uint64(index), BaseIndex: 1}, StateWrite: event.StateWrite{Key: keyPrefix + record.ID.String(), Value: record.encode()},
 		})
 	}
-	machine, draft := logstate.NewMachine(event.Tip{}), event.Draft{Term: 1, FeatureLevel: wire.FeatureLevel2, ControlRecords: writes}
-	if err := machine.Apply(draft.Encode(event.CodecNone).AttachTo(event.Tip{})); err != nil || len(machine.List(keyPrefix)) != len(writes) {
+	machine, draft := logstate.NewMachine(event.LogPosition{}), event.UnencodedBatch{Term: 1, FeatureLevel: wire.FeatureLevel2, ControlRecords: writes}
+	if err := machine.Apply(draft.Encode(event.CodecNone).AttachTo(event.LogPosition{})); err != nil || len(machine.List(keyPrefix)) != len(writes) {
 		t.Errorf("the list has %d of %d tokens, with the error %v", len(machine.List(keyPrefix)), len(writes), err)
 	}
 }

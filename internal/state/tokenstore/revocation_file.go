@@ -75,8 +75,8 @@ func readRevocationFile(path string) ([]auth.TokenID, error) {
 
 // applyReplica returns the list in this voter's copy of the state.
 func (s *Server) applyReplica() listUpdate {
-	entries, tip := s.Replica.List(keyPrefix)
-	list := newListUpdate(entries, tip.Index)
+	entries, logPosition := s.Replica.List(keyPrefix)
+	list := newListUpdate(entries, logPosition.Index)
 	s.Authenticator.AddRevocations(list.revokedIDs)
 	return list
 }

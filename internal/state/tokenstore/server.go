@@ -115,5 +115,5 @@ func (s *Server) waitForCurrentReplica(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.Replica.WaitUntil(ctx, func(machine *logstate.Machine) bool { return machine.Tip().Index >= commit.Index })
+	return s.Replica.WaitUntil(ctx, func(machine *logstate.Machine) bool { return machine.LogPosition().Index >= commit.Index })
 }

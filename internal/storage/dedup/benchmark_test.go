@@ -32,7 +32,7 @@ func fillIndex(b *testing.B, f *fixture) (insertTime, maintainTime time.Duration
 		for i := range appends {
 			appends[i] = event.Append{RequestID: generateRequestID(), EventCount: 1}
 		}
-		batch := event.BuildBatch(f.index.Tip(), 1, 0, 0, appends)
+		batch := event.BuildBatch(f.index.LogPosition(), 1, 0, 0, appends)
 		start := time.Now()
 		requireNoError(b, f.index.Insert(batch))
 		insertTime += time.Since(start)

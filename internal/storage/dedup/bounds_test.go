@@ -36,8 +36,8 @@ func TestGrowingIDsNeedNoDiskRead(t *testing.T) {
 	f.requireCompleteIndex(0)
 	for name, format := range formats {
 		for number := storedCount; number < storedCount+100; number++ {
-			if absentBefore := f.index.Probe(format(number)); absentBefore != f.log.tip.EndOffset {
-				t.Fatalf("%s: Probe(%q) = %d, expected %d", name, format(number), absentBefore, f.log.tip.EndOffset)
+			if absentBefore := f.index.Probe(format(number)); absentBefore != f.log.logPosition.EndOffset {
+				t.Fatalf("%s: Probe(%q) = %d, expected %d", name, format(number), absentBefore, f.log.logPosition.EndOffset)
 			}
 		}
 	}
@@ -60,10 +60,10 @@ func TestBuiltIndexFindsEveryIDAndGrows(t *testing.T) {
 	f.log.appendBatches(215, 10)
 	requireNoError(t, Build(t.Context(), f.config, len(f.log.originals), func(buffer []byte, offset event.Offset) []byte {
 		return append(buffer, f.log.formatID(int(offset))...)
-	}, func() (event.Tip, error) { return f.log.tip, nil }))
+	}, func() (event.LogPosition, error) { return f.log.logPosition, nil }))
 	f.reopenIndex()
-	if tip := f.index.Tip(); tip != f.log.tip || len(f.index.runs) != shardCount+4 {
-		t.Fatalf("the index has %d runs through %+v, expected 20 through %+v", len(f.index.runs), tip, f.log.tip)
+	if logPosition := f.index.LogPosition(); logPosition != f.log.logPosition || len(f.index.runs) != shardCount+4 {
+		t.Fatalf("the index has %d runs through %+v, expected 20 through %+v", len(f.index.runs), logPosition, f.log.logPosition)
 	}
 	f.log.appendBatches(100, 10)
 	f.requireCompleteIndex(0)

@@ -17,9 +17,9 @@ type RequestIDSource func(buffer []byte, offset event.Offset) []byte
 
 // Build writes the index of a generated log, whose appends have one event each, into an empty
 // directory. The runs have the sizes that merging by tier would leave, but each is written only
-// once. It uses every CPU, and 24 bytes of memory for each request ID. It calls waitForTip last,
+// once. It uses every CPU, and 24 bytes of memory for each request ID. It calls waitForLogPosition last,
 // so the log can be written meanwhile.
-func Build(ctx context.Context, config Config, idCount int, source RequestIDSource, waitForTip func() (event.Tip, error)) error {
+func Build(ctx context.Context, config Config, idCount int, source RequestIDSource, waitForLogPosition func() (event.LogPosition, error)) error {
 	x, err := Open(config)
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func Build(ctx context.Context, config Config, idCount int, source RequestIDSour
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if contents.tip, err = waitForTip(); err != nil {
+	if contents.logPosition, err = waitForLogPosition(); err != nil {
 		return err
 	}
 	return x.directory.writeManifest(contents)

@@ -13,8 +13,8 @@ import (
 
 // Checkpoint describes the durable part of an index. A copy of its files is an index too.
 type Checkpoint struct {
-	// Tip is the last batch that is covered. An opened index reads that batch again.
-	Tip event.Tip
+	// LogPosition is the last batch that is covered. An opened index reads that batch again.
+	LogPosition event.LogPosition
 	// ManifestName is the file that holds ManifestContents, and names Runs.
 	ManifestName     string
 	ManifestContents []byte
@@ -69,7 +69,7 @@ func ReadCheckpoint(fileSystem vfs.FS, path string) (Checkpoint, error) {
 	} else if err != nil {
 		return Checkpoint{}, err
 	}
-	checkpoint := Checkpoint{Tip: contents.tip, ManifestName: manifestName, ManifestContents: vfs.EncodeChecksummed(contents.encode())}
+	checkpoint := Checkpoint{LogPosition: contents.logPosition, ManifestName: manifestName, ManifestContents: vfs.EncodeChecksummed(contents.encode())}
 	for _, descriptor := range contents.runs {
 		checkpoint.Runs = append(checkpoint.Runs, RunFile{
 			Name: formatRunName(descriptor.number), ContentID: descriptor.salt, Size: int64(descriptor.getPageCount()) * pageBytes, descriptor: descriptor,
@@ -90,21 +90,21 @@ func (x *Index) SealTable() {
 	x.insertMutex.Lock()
 	defer x.insertMutex.Unlock()
 	if active, _ := x.getActiveTable(); active != nil {
-		active.tip, x.nextTableCapacity = *x.tip.Load(), tableGrowthFactor*active.entryCount
+		active.logPosition, x.nextTableCapacity = *x.logPosition.Load(), tableGrowthFactor*active.entryCount
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
 		active.isSealed = true
 	} else {
-		x.isTipFlushDue.Store(true)
+		x.isLogPositionFlushDue.Store(true)
 	}
 }
 
-// advanceFlushedTip makes the manifest cover the batches without request IDs that follow the last
+// advanceFlushedLogPosition makes the manifest cover the batches without request IDs that follow the last
 // flush. Otherwise a log of only cursor writes would keep all its segments, and fill the disk.
-func (x *Index) advanceFlushedTip() {
+func (x *Index) advanceFlushedLogPosition() {
 	x.insertMutex.Lock()
 	defer x.insertMutex.Unlock()
-	if state, tip := &x.maintenance, *x.tip.Load(); len(x.tables) == 0 && len(x.runs) > 0 && tip != state.flushedTip {
-		state.flushedTip, state.isManifestStale, state.isCleanupDue = tip, true, true
+	if state, logPosition := &x.maintenance, *x.logPosition.Load(); len(x.tables) == 0 && len(x.runs) > 0 && logPosition != state.flushedLogPosition {
+		state.flushedLogPosition, state.isManifestStale, state.isCleanupDue = logPosition, true, true
 	}
 }

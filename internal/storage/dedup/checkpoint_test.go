@@ -8,8 +8,8 @@ func TestCheckpointAdvancesOverBatchesWithoutRequestIDs(t *testing.T) {
 		t.Helper()
 		f.finishMaintenance()
 		checkpoint, err := ReadCheckpoint(f.disk, f.index.directory.path)
-		if requireNoError(t, err); int(f.log.tip.Index-checkpoint.Tip.Index) != expectedBatches {
-			t.Fatalf("the checkpoint covers %d of %d batches, expected a lag of %d", checkpoint.Tip.Index, f.log.tip.Index, expectedBatches)
+		if requireNoError(t, err); int(f.log.logPosition.Index-checkpoint.LogPosition.Index) != expectedBatches {
+			t.Fatalf("the checkpoint covers %d of %d batches, expected a lag of %d", checkpoint.LogPosition.Index, f.log.logPosition.Index, expectedBatches)
 		}
 		f.reopenIndex()
 		f.requireCompleteIndex(0)

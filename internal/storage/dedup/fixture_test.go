@@ -36,7 +36,7 @@ type testLog struct {
 	idPrefix      string
 	maxEventCount int
 	batches       []event.Batch
-	tip           event.Tip
+	logPosition   event.LogPosition
 	originals     map[string]Original
 }
 
@@ -62,15 +62,15 @@ func (l *testLog) appendBatches(batchCount, appendsPerBatch int) {
 }
 
 func (l *testLog) appendBatch(requestIDs []string) {
-	appends, offset := make([]event.Append, len(requestIDs)), l.tip.EndOffset
+	appends, offset := make([]event.Append, len(requestIDs)), l.logPosition.EndOffset
 	for i, requestID := range requestIDs {
 		number := len(l.originals)
 		appends[i] = event.Append{RequestID: requestID, EventCount: 1 + number%l.maxEventCount, Payload: fmt.Append(nil, number)}
 		l.originals[requestID] = Original{Offset: offset, EventCount: appends[i].EventCount, ContentDigest: ComputeDigest(appends[i].Payload)}
 		offset += event.Offset(appends[i].EventCount)
 	}
-	batch := event.BuildBatch(l.tip, 1, 0, 0, appends)
-	l.batches, l.tip = append(l.batches, batch), batch.Tip()
+	batch := event.BuildBatch(l.logPosition, 1, 0, 0, appends)
+	l.batches, l.logPosition = append(l.batches, batch), batch.LogPosition()
 }
 
 func (l *testLog) readBatch(offset event.Offset) (event.Batch, error) {
@@ -137,7 +137,7 @@ func (f *fixture) finishMaintenance() {
 
 // insertBatches reports whether it reached the end of the log without maintenance.
 func (f *fixture) insertBatches() bool {
-	for f.index.GetNextIndex() <= f.log.tip.Index {
+	for f.index.GetNextIndex() <= f.log.logPosition.Index {
 		if f.index.Insert(f.log.batches[f.index.GetNextIndex()-1]) != nil {
 			return false
 		}
@@ -182,8 +182,8 @@ func (f *fixture) requireCompleteIndex(expectedRebuildCount int) {
 	f.t.Helper()
 	f.indexWholeLog()
 	f.verifyAllIDs()
-	if indexedOffset := f.index.GetIndexedOffset(); indexedOffset != f.log.tip.EndOffset || f.rebuildCount != expectedRebuildCount {
-		f.t.Fatalf("indexed offset %d after %d rebuilds, expected %d after %d", indexedOffset, f.rebuildCount, f.log.tip.EndOffset, expectedRebuildCount)
+	if indexedOffset := f.index.GetIndexedOffset(); indexedOffset != f.log.logPosition.EndOffset || f.rebuildCount != expectedRebuildCount {
+		f.t.Fatalf("indexed offset %d after %d rebuilds, expected %d after %d", indexedOffset, f.rebuildCount, f.log.logPosition.EndOffset, expectedRebuildCount)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 func FuzzDecodeManifest(f *testing.F) {
 	runs := []runDescriptor{{number: 1, salt: 2, entryCount: 300, boundPageCount: 1, entryPageCount: 2}}
-	f.Add(manifest{key: Key{1, 2}, tip: event.Tip{Index: 3, EndOffset: 300}, runs: runs}.encode())
+	f.Add(manifest{key: Key{1, 2}, logPosition: event.LogPosition{Index: 3, EndOffset: 300}, runs: runs}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := decodeManifest(encoded)
 		if err != nil {

@@ -82,13 +82,13 @@ type Index struct {
 	// generation counts how often the index was emptied.
 	generation uint64
 
-	// tip is the last inserted batch. It is stored after that batch's entries.
-	tip atomic.Pointer[event.Tip]
+	// logPosition is the last inserted batch. It is stored after that batch's entries.
+	logPosition atomic.Pointer[event.LogPosition]
 	// isVerified is false until the log has shown the batch that the manifest names.
 	isVerified atomic.Bool
-	// isTipFlushDue is set by a SealTable that found no table to seal.
-	isTipFlushDue    atomic.Bool
-	isLoadingFilters atomic.Bool
+	// isLogPositionFlushDue is set by a SealTable that found no table to seal.
+	isLogPositionFlushDue atomic.Bool
+	isLoadingFilters      atomic.Bool
 
 	batchDirectories directoryCache
 	lookupFiles      filePool
@@ -118,7 +118,7 @@ func Open(config Config) (*Index, error) {
 		batchDirectories:  directoryCache{maxBytes: int(memoryBytes / directoryCacheShare)},
 		maintenance:       maintenanceState{isCleanupDue: true},
 	}
-	index.tip.Store(&event.Tip{})
+	index.logPosition.Store(&event.LogPosition{})
 	if err := index.loadManifest(); errors.Is(err, ErrDamaged) {
 		index.damage = err
 	} else if err != nil {
@@ -144,8 +144,8 @@ func (x *Index) loadManifest() error {
 		x.runs = insertRun(x.runs, opened)
 		x.maintenance.lastRunNumber = max(x.maintenance.lastRunNumber, descriptor.number)
 	}
-	x.key, x.maintenance.flushedTip = stored.key, stored.tip
-	x.tip.Store(&stored.tip)
+	x.key, x.maintenance.flushedLogPosition = stored.key, stored.logPosition
+	x.logPosition.Store(&stored.logPosition)
 	x.isLoadingFilters.Store(true)
 	return nil
 }
@@ -158,15 +158,15 @@ func (x *Index) IsLoadingFilters() bool { return x.isLoadingFilters.Load() }
 // Lookups may still run, and prove nothing afterwards.
 func (x *Index) Close() { x.discardContents(fs.ErrClosed) }
 
-// Tip returns the last inserted batch, or the zero Tip while the index is damaged. After Open
+// LogPosition returns the last inserted batch, or the zero LogPosition while the index is damaged. After Open
 // it may be ahead of the local log.
-func (x *Index) Tip() event.Tip {
+func (x *Index) LogPosition() event.LogPosition {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if x.damage != nil {
-		return event.Tip{}
+		return event.LogPosition{}
 	}
-	return *x.tip.Load()
+	return *x.logPosition.Load()
 }
 
 // GetIndexedOffset returns the offset before which lookups see every append. It is 0 until
@@ -181,7 +181,7 @@ func (x *Index) getIndexedOffsetLocked() event.Offset {
 	if x.damage != nil || !x.isVerified.Load() {
 		return 0
 	}
-	return x.tip.Load().EndOffset
+	return x.logPosition.Load().EndOffset
 }
 
 // markDamaged ignores a cause from an earlier generation, so that several lookups that read
@@ -203,7 +203,7 @@ func (x *Index) discardContents(damage error) {
 	x.tables, x.runs, x.damage = nil, nil, damage
 	x.generation++
 	x.sequenceEnds.clearEntries()
-	x.tip.Store(&event.Tip{})
+	x.logPosition.Store(&event.LogPosition{})
 	x.isVerified.Store(true)
 	x.mutex.Unlock()
 	x.insertMutex.Unlock()

@@ -162,7 +162,7 @@ func TestLookupsDuringInsertsMaintenanceAndClose(t *testing.T) {
 		readers.Go(func() {
 			for step := 0; !isClosed.Load(); step++ {
 				// Reader 0 follows the newest IDs, and reader 1 visits all of them.
-				requestID := f.log.formatID((int(f.index.Tip().Index)*20 + reader*step*7919) % len(f.log.originals))
+				requestID := f.log.formatID((int(f.index.LogPosition().Index)*20 + reader*step*7919) % len(f.log.originals))
 				expected, probedOffset := f.log.originals[requestID], f.index.Probe(requestID)
 				result, err := f.index.Lookup(requestID, f.log.readBatch)
 				if err != nil || max(probedOffset, result.AbsentBefore) > expected.Offset || result.IsFound && result.Original != expected {
@@ -177,7 +177,7 @@ func TestLookupsDuringInsertsMaintenanceAndClose(t *testing.T) {
 			runtime.Gosched()
 		}
 	})
-	for f.index.Tip() != f.log.tip {
+	for f.index.LogPosition() != f.log.logPosition {
 		f.finishMaintenance()
 	}
 	inserter.Wait()
@@ -205,8 +205,8 @@ func TestReopenedIndexReportsLoadingUntilItsFiltersAnswer(t *testing.T) {
 			f.index.markDamaged(0, ErrDamaged)
 		}
 		f.indexWholeLog()
-		if absentBefore := f.index.Probe("id-0-absent"); f.index.IsLoadingFilters() || absentBefore != f.log.tip.EndOffset {
-			t.Fatalf("damaged %t: loading is %t and Probe gives %d, expected false and %d", isDamaged, f.index.IsLoadingFilters(), absentBefore, f.log.tip.EndOffset)
+		if absentBefore := f.index.Probe("id-0-absent"); f.index.IsLoadingFilters() || absentBefore != f.log.logPosition.EndOffset {
+			t.Fatalf("damaged %t: loading is %t and Probe gives %d, expected false and %d", isDamaged, f.index.IsLoadingFilters(), absentBefore, f.log.logPosition.EndOffset)
 		}
 	}
 	f.index.Close()

@@ -12,9 +12,9 @@ func (x *Index) GetNextIndex() event.Index {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if !x.isVerified.Load() {
-		return max(x.tip.Load().Index, 1)
+		return max(x.logPosition.Load().Index, 1)
 	}
-	return x.tip.Load().Index + 1
+	return x.logPosition.Load().Index + 1
 }
 
 // Insert adds the request IDs of a committed batch, without I/O. It ignores a batch whose index
@@ -28,15 +28,15 @@ func (x *Index) Insert(batch event.Batch) error {
 	if x.getDamage() != nil {
 		return ErrMaintenanceRequired
 	}
-	tip := batch.Tip()
+	logPosition := batch.LogPosition()
 	switch {
-	case tip.Index != x.GetNextIndex():
+	case logPosition.Index != x.GetNextIndex():
 		return nil
-	case tip == *x.tip.Load():
+	case logPosition == *x.logPosition.Load():
 		x.isVerified.Store(true)
 		return nil
-	case !batch.Follows(*x.tip.Load()):
-		x.markDamaged(x.generation, fmt.Errorf("%w: its checksum chain differs from the log's at batch %d", ErrDamaged, tip.Index))
+	case !batch.Follows(*x.logPosition.Load()):
+		x.markDamaged(x.generation, fmt.Errorf("%w: its checksum chain differs from the log's at batch %d", ErrDamaged, logPosition.Index))
 		return ErrMaintenanceRequired
 	}
 	x.batchEntries, x.batchBounds = x.batchEntries[:0], x.batchBounds[:0]
@@ -54,22 +54,22 @@ func (x *Index) Insert(batch event.Batch) error {
 		for _, current := range x.batchBounds {
 			active.bounds.addBound(current)
 		}
-		active.tip = tip
+		active.logPosition = logPosition
 		active.logBytes += len(batch)
 	}
-	x.tip.Store(&tip)
+	x.logPosition.Store(&logPosition)
 	return nil
 }
 
-// CheckLeaderTip takes the first committed batch of a term that this voter began to lead after
+// CheckLeaderLogPosition takes the first committed batch of a term that this voter began to lead after
 // Open. Everything committed earlier precedes it, so a manifest beyond it describes another
 // history. Without this check, the index would wait for a batch that the leader cannot write
 // until the index is verified.
-func (x *Index) CheckLeaderTip(leaderTip event.Tip) {
+func (x *Index) CheckLeaderLogPosition(leaderLogPosition event.LogPosition) {
 	x.insertMutex.Lock()
 	defer x.insertMutex.Unlock()
-	if tip := x.tip.Load(); !x.isVerified.Load() && tip.Index > leaderTip.Index {
-		x.markDamaged(x.generation, fmt.Errorf("%w: it covers batch %d and the log ends at %d", ErrDamaged, tip.Index, leaderTip.Index))
+	if logPosition := x.logPosition.Load(); !x.isVerified.Load() && logPosition.Index > leaderLogPosition.Index {
+		x.markDamaged(x.generation, fmt.Errorf("%w: it covers batch %d and the log ends at %d", ErrDamaged, logPosition.Index, leaderLogPosition.Index))
 	}
 }
 

@@ -39,7 +39,7 @@ func (x *Index) startJob(sealed *table, inputs []*run) error {
 	identity, bounds, source := wire.Encoder{Buffer: manifest{key: x.key}.encode()}, boundSet{}, allHashes
 	if sealed != nil {
 		started.entryCount, bounds = sealed.entryCount, sealed.bounds
-		sealed.tip.Encode(&identity)
+		sealed.logPosition.Encode(&identity)
 	}
 	for _, input := range inputs {
 		started.entryCount, source = started.entryCount+input.entryCount, input.shard

@@ -16,16 +16,16 @@ type maintenanceState struct {
 	lastRunNumber uint64
 	// reservedMergeStepCount steps of merges, if any are due, precede the next flush.
 	reservedMergeStepCount int
-	// flushedTip is the last batch whose entries are in runs.
-	flushedTip      event.Tip
-	isManifestStale bool
-	isCleanupDue    bool
+	// flushedLogPosition is the last batch whose entries are in runs.
+	flushedLogPosition event.LogPosition
+	isManifestStale    bool
+	isCleanupDue       bool
 }
 
-// IsMaintenanceDue reports whether Insert, Lookup, SealTable or CheckLeaderTip has left work for Maintain.
+// IsMaintenanceDue reports whether Insert, Lookup, SealTable or CheckLeaderLogPosition has left work for Maintain.
 func (x *Index) IsMaintenanceDue() bool {
 	_, sealedCount := x.getSealedTables()
-	return sealedCount > 0 || x.isTipFlushDue.Load() || x.getDamage() != nil
+	return sealedCount > 0 || x.isLogPositionFlushDue.Load() || x.getDamage() != nil
 }
 
 // Maintain does one step of loading filters, flushing or merging. Call it after Open and when
@@ -70,8 +70,8 @@ func (x *Index) getSealedTables() (oldest *table, sealedCount int) {
 
 func (x *Index) performStep() (backlog int, err error) {
 	state := &x.maintenance
-	if x.isTipFlushDue.Swap(false) {
-		x.advanceFlushedTip()
+	if x.isLogPositionFlushDue.Swap(false) {
+		x.advanceFlushedLogPosition()
 	}
 	if state.isCleanupDue {
 		return max(1, len(state.jobs)), x.saveAndCleanUp()
@@ -144,7 +144,7 @@ func (x *Index) installLastJob() error {
 	x.mutex.Unlock()
 
 	if finished.table != nil {
-		state.flushedTip = finished.table.tip
+		state.flushedLogPosition = finished.table.logPosition
 		finished.table.memory.free()
 		x.measureReadCost(finished.table.entryCount)
 		if countRunsPerLookup(runs) >= minBacklogRunCount {
@@ -167,7 +167,7 @@ func (x *Index) saveAndCleanUp() error {
 		return err
 	}
 	x.isLoadingFilters.Store(false)
-	contents := manifest{key: x.key, tip: state.flushedTip}
+	contents := manifest{key: x.key, logPosition: state.flushedLogPosition}
 	var retainedNames []string
 	if len(x.runs) > 0 {
 		retainedNames = append(retainedNames, manifestName)

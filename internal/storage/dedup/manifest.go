@@ -12,15 +12,15 @@ const (
 	maxStoredCount = 1 << 48
 )
 
-// manifest names the runs that together hold every request ID of the log that ends at tip.
+// manifest names the runs that together hold every request ID of the log that ends at log position.
 // It is the payload of a checksummed file:
 //
-//	version u32 | key 2 x u64 | tip | run count uvarint | runs
+//	version u32 | key 2 x u64 | log position | run count uvarint | runs
 //	run: number uvarint | salt u64 | shard u8 | entry count uvarint | entry pages uvarint | bound pages uvarint
 type manifest struct {
-	key  Key
-	tip  event.Tip
-	runs []runDescriptor
+	key         Key
+	logPosition event.LogPosition
+	runs        []runDescriptor
 }
 
 func (m manifest) encode() []byte {
@@ -28,7 +28,7 @@ func (m manifest) encode() []byte {
 	encoder.PutUint32(formatVersion)
 	encoder.PutUint64(m.key[0])
 	encoder.PutUint64(m.key[1])
-	m.tip.Encode(&encoder)
+	m.logPosition.Encode(&encoder)
 	encoder.PutUvarint(uint64(len(m.runs)))
 	for _, descriptor := range m.runs {
 		encoder.PutUvarint(descriptor.number)
@@ -44,7 +44,7 @@ func (m manifest) encode() []byte {
 func decodeManifest(encoded []byte) (manifest, error) {
 	decoder := wire.NewDecoder(encoded)
 	decoder.CheckVersion("request ID index", decoder.ReadUint32(), formatVersion)
-	decoded := manifest{key: Key{decoder.ReadUint64(), decoder.ReadUint64()}, tip: event.DecodeTip(decoder)}
+	decoded := manifest{key: Key{decoder.ReadUint64(), decoder.ReadUint64()}, logPosition: event.DecodeLogPosition(decoder)}
 	for range decoder.ReadCount() {
 		decoded.runs = append(decoded.runs, runDescriptor{
 			number:         decoder.ReadUvarint(),

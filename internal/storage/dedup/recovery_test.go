@@ -58,8 +58,8 @@ func TestEveryFailedWriteIsRecovered(t *testing.T) {
 		f.disk.SetFaultHook(nil)
 		f.requireCompleteIndex(0)
 		f.disk.Crash(rand.New(rand.NewPCG(uint64(failingCall), 0)))
-		if f.reopenIndex(); f.index.Tip().Index != 10 {
-			t.Fatalf("call %d failed: the manifest covers batch %d, expected 10", failingCall, f.index.Tip().Index)
+		if f.reopenIndex(); f.index.LogPosition().Index != 10 {
+			t.Fatalf("call %d failed: the manifest covers batch %d, expected 10", failingCall, f.index.LogPosition().Index)
 		}
 		f.requireCompleteIndex(0)
 	}
@@ -133,8 +133,8 @@ func TestMergeDetectsDamagedInput(t *testing.T) {
 func TestReadErrorProvesNothing(t *testing.T) {
 	f := newFlushedFixture(t)
 	f.disk.SetFaultHook(func(vfs.Operation, string) error { return syscall.EIO })
-	if result := f.verifyID("id-0"); result != (Result{}) || f.index.Probe("absent") != 0 || f.index.Tip() != (event.Tip{}) {
-		t.Fatalf("Lookup = %+v and Tip = %+v on an unreadable disk, expected zero values", result, f.index.Tip())
+	if result := f.verifyID("id-0"); result != (Result{}) || f.index.Probe("absent") != 0 || f.index.LogPosition() != (event.LogPosition{}) {
+		t.Fatalf("Lookup = %+v and Tip = %+v on an unreadable disk, expected zero values", result, f.index.LogPosition())
 	}
 	f.disk.SetFaultHook(nil)
 	f.requireCompleteIndex(1)
@@ -200,7 +200,7 @@ func TestManifestAheadOfLogIsVerifiedWhenLogArrives(t *testing.T) {
 		t.Fatalf("Lookup = %+v before verification, expected the zero Result", result)
 	}
 	f.log = wholeLog
-	f.index.CheckLeaderTip(f.log.tip)
+	f.index.CheckLeaderLogPosition(f.log.logPosition)
 	f.requireCompleteIndex(0)
 }
 
@@ -208,6 +208,6 @@ func TestManifestAheadOfLeaderCausesRebuild(t *testing.T) {
 	f := newFlushedFixture(t)
 	f.replaceLogSuffix(1)
 	f.reopenIndex()
-	f.index.CheckLeaderTip(f.log.tip)
+	f.index.CheckLeaderLogPosition(f.log.logPosition)
 	f.requireCompleteIndex(1)
 }

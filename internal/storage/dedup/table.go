@@ -16,11 +16,11 @@ type table struct {
 	capacity  int
 
 	// Insert writes these fields until it sets isSealed, and Maintain reads them afterwards.
-	entryCount int
-	logBytes   int
-	bounds     boundSet
-	tip        event.Tip
-	isSealed   bool
+	entryCount  int
+	logBytes    int
+	bounds      boundSet
+	logPosition event.LogPosition
+	isSealed    bool
 }
 
 func getSlotCount(capacity int) int         { return capacity + capacity/2 + 1 }

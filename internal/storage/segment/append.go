@@ -20,8 +20,8 @@ func (l *Log) Append(batches []event.Batch) error {
 	if len(batches) == 0 {
 		return nil
 	}
-	tip := l.lastIndex.end.tip
-	if err := CheckContinuity(tip, batches); err != nil {
+	logPosition := l.lastIndex.end.logPosition
+	if err := CheckContinuity(logPosition, batches); err != nil {
 		return err
 	}
 	if err := l.trimFiles(); err != nil {
@@ -35,9 +35,9 @@ func (l *Log) Append(batches []event.Batch) error {
 		if err := l.openLastSegment(fitting[0]); err != nil {
 			return err
 		}
-		tip = fitting[len(fitting)-1].Tip()
+		logPosition = fitting[len(fitting)-1].LogPosition()
 	}
-	plan := l.planSegments(tip, batches)
+	plan := l.planSegments(logPosition, batches)
 	if err := l.allocateSegments(plan); err != nil {
 		return err
 	}
@@ -72,12 +72,12 @@ func (l *Log) openLastSegment(next event.Batch) error {
 	return err
 }
 
-func (l *Log) planSegments(previous event.Tip, batches []event.Batch) (plan []plannedSegment) {
+func (l *Log) planSegments(previous event.LogPosition, batches []event.Batch) (plan []plannedSegment) {
 	for next := l.describeNextSegment(previous); len(batches) > 0; {
 		planned := plannedSegment{descriptor: next, temporaryPath: l.getSegmentPath(next) + vfs.TemporarySuffix}
 		planned.batches, batches = splitFitting(batches, headerBytes, l.segmentBytes)
 		plan = append(plan, planned)
-		next = descriptor{previous: planned.batches[len(planned.batches)-1].Tip(), sequence: next.sequence + 1}
+		next = descriptor{previous: planned.batches[len(planned.batches)-1].LogPosition(), sequence: next.sequence + 1}
 	}
 	return plan
 }
@@ -100,7 +100,7 @@ func (l *Log) allocateSegments(plan []plannedSegment) error {
 }
 
 func (l *Log) extendLastSegment(batches []event.Batch) error {
-	index, err := l.writer.writeRecords(l.lastIndex, batches, l.lastIndex.end.tip.Index)
+	index, err := l.writer.writeRecords(l.lastIndex, batches, l.lastIndex.end.logPosition.Index)
 	if err != nil {
 		return err
 	}

@@ -10,37 +10,37 @@ import (
 )
 
 // Base describes the log before the first stored batch. It is zero until a prefix is removed.
-func (l *Log) Base() event.Tip {
+func (l *Log) Base() event.LogPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.getBase()
 }
 
 // getBase is for the writer, or for a holder of the mutex.
-func (l *Log) getBase() event.Tip {
+func (l *Log) getBase() event.LogPosition {
 	if len(l.segments) == 0 {
-		return l.lastIndex.end.tip
+		return l.lastIndex.end.logPosition
 	}
 	return l.segments[0].previous
 }
 
-// ListSegmentBases returns the tip before each segment, oldest first.
-func (l *Log) ListSegmentBases() []event.Tip {
+// ListSegmentBases returns the log position before each segment, oldest first.
+func (l *Log) ListSegmentBases() []event.LogPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	bases := make([]event.Tip, len(l.segments))
+	bases := make([]event.LogPosition, len(l.segments))
 	for i, segment := range l.segments {
 		bases[i] = segment.previous
 	}
 	return bases
 }
 
-// GetLastSegmentBase returns the tip before the last segment, or zero if there is none.
-func (l *Log) GetLastSegmentBase() event.Tip {
+// GetLastSegmentBase returns the log position before the last segment, or zero if there is none.
+func (l *Log) GetLastSegmentBase() event.LogPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.segments) == 0 {
-		return event.Tip{}
+		return event.LogPosition{}
 	}
 	return l.getLastSegment().previous
 }
@@ -50,7 +50,7 @@ func (l *Log) GetLastSegmentBase() event.Tip {
 //
 // Missing files look like damage, so the caller must first record base durably, and pass it as
 // LogConfig.Base from then on.
-func (l *Log) DetachPrefix(base event.Tip) (removeFiles func() error) {
+func (l *Log) DetachPrefix(base event.LogPosition) (removeFiles func() error) {
 	defer func() { l.discardStaleSpools(l.ListUnreadableRanges()) }()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -68,7 +68,7 @@ func (l *Log) DetachPrefix(base event.Tip) (removeFiles func() error) {
 }
 
 // countSegmentsThrough returns how many sealed segments end at or before base.
-func countSegmentsThrough(segments []descriptor, base event.Tip) int {
+func countSegmentsThrough(segments []descriptor, base event.LogPosition) int {
 	return max(countSegmentsBefore(segments, base.Index+2), 1) - 1
 }
 
@@ -82,10 +82,10 @@ func (d directory) removeSegments(segments []descriptor) (err error) {
 	return errors.Join(err, d.fileSystem.SyncDirectory(d.path))
 }
 
-// raiseTipToBase discards a recovered log that ends before base, so that the next batch follows base.
-func (l *Log) raiseTipToBase(base event.Tip) {
-	if l.lastIndex.end.tip.Index < base.Index {
+// raiseLogPositionToBase discards a recovered log that ends before base, so that the next batch follows base.
+func (l *Log) raiseLogPositionToBase(base event.LogPosition) {
+	if l.lastIndex.end.logPosition.Index < base.Index {
 		l.discardSegments(1)
-		l.lastIndex, l.damage = sparseIndex{end: boundary{tip: base}}, nil
+		l.lastIndex, l.damage = sparseIndex{end: boundary{logPosition: base}}, nil
 	}
 }

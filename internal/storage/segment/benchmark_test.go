@@ -21,7 +21,7 @@ func BenchmarkAppend(b *testing.B) {
 			log, data := openBenchmarkLog(b, b.TempDir(), segmentBytes), make([]byte, 64<<10)
 			b.SetBytes(int64(len(data)))
 			for b.Loop() {
-				RequireNoError(b, log.Append([]event.Batch{BuildBatch(log.Tip(), 1, 0, data)}))
+				RequireNoError(b, log.Append([]event.Batch{BuildBatch(log.LogPosition(), 1, 0, data)}))
 			}
 		})
 	}
@@ -30,9 +30,9 @@ func BenchmarkAppend(b *testing.B) {
 func BenchmarkReadColdBatches(b *testing.B) {
 	log, data := openBenchmarkLog(b, b.TempDir(), 16<<20), make([]byte, 256<<10)
 	for range 600 {
-		RequireNoError(b, log.Append([]event.Batch{BuildBatch(log.Tip(), 1, 0, data)}))
+		RequireNoError(b, log.Append([]event.Batch{BuildBatch(log.LogPosition(), 1, 0, data)}))
 	}
-	_, err := Verify(vfs.OS, log.path, event.Tip{}, 0) // Empties the page cache.
+	_, err := Verify(vfs.OS, log.path, event.LogPosition{}, 0) // Empties the page cache.
 	RequireNoError(b, err)
 	var batchCount event.Index
 	for b.Loop() {
@@ -46,12 +46,12 @@ func BenchmarkReadColdBatches(b *testing.B) {
 // BenchmarkOpen opens as many segments as 4 TiB takes.
 func BenchmarkOpen(b *testing.B) {
 	files := directory{fileSystem: vfs.OS, path: b.TempDir(), suffix: logSuffix}
-	var tip event.Tip
+	var logPosition event.LogPosition
 	for sequence := range uint64(4 << 40 / DefaultSegmentBytes) {
-		first := record{batch: BuildBatch(tip, 1, tip.Index), previous: tip, position: headerBytes}
+		first := record{batch: BuildBatch(logPosition, 1, logPosition.Index), previous: logPosition, position: headerBytes}
 		contents := first.appendTo(appendHeader(nil, testClusterID, 0))
-		RequireNoError(b, vfs.WriteFile(vfs.OS, files.getSegmentPath(descriptor{previous: tip, sequence: sequence}), contents))
-		tip = first.batch.Tip()
+		RequireNoError(b, vfs.WriteFile(vfs.OS, files.getSegmentPath(descriptor{previous: logPosition, sequence: sequence}), contents))
+		logPosition = first.batch.LogPosition()
 	}
 	for b.Loop() {
 		openBenchmarkLog(b, files.path, 0)

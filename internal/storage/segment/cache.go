@@ -79,7 +79,7 @@ func ReadCacheClusterID(fileSystem vfs.FS, path string) (event.ClusterID, error)
 }
 
 // RemoveCache durably removes the segments of a cache that is not open for writing. The last one
-// is removed last, so the remainder of an interrupted call is still recognized by its tip.
+// is removed last, so the remainder of an interrupted call is still recognized by its log position.
 func RemoveCache(fileSystem vfs.FS, path string) error {
 	cacheDirectory := directory{fileSystem: fileSystem, path: path, suffix: cacheSuffix}
 	segments, err := cacheDirectory.prepareDirectory()
@@ -131,7 +131,7 @@ func (c *Cache) removeDuplicateSegments() error {
 	return nil
 }
 
-// loadLastSegment takes the tip from the last segment, or removes it if it has no intact batch.
+// loadLastSegment takes the log position from the last segment, or removes it if it has no intact batch.
 func (c *Cache) loadLastSegment() error {
 	segment := c.getLastSegment()
 	reader, err := c.openReader(segment, readMode{isSealed: true})
@@ -139,7 +139,7 @@ func (c *Cache) loadLastSegment() error {
 		return err
 	}
 	defer reader.close()
-	loaded, err := c.loadIndex(reader, segment, event.Tip{Index: maxIndex})
+	loaded, err := c.loadIndex(reader, segment, event.LogPosition{Index: maxIndex})
 	switch {
 	case err != nil:
 		return err
@@ -154,16 +154,16 @@ func (c *Cache) loadLastSegment() error {
 }
 
 // Append stores consecutive committed batches, evicting the oldest as needed. It skips batches
-// at or below the tip and any that exceeds the whole cache, and leaves a hole if the first is
+// at or below the log position and any that exceeds the whole cache, and leaves a hole if the first is
 // beyond the next index. After an error the cache stays usable.
 func (c *Cache) Append(batches []event.Batch) error {
-	for len(batches) > 0 && batches[0].Index() <= c.lastIndex.end.tip.Index {
+	for len(batches) > 0 && batches[0].Index() <= c.lastIndex.end.logPosition.Index {
 		batches = batches[1:]
 	}
 	if len(batches) == 0 {
 		return nil
 	}
-	if err := CheckContinuity(c.getTipBefore(batches[0]), batches); err != nil {
+	if err := CheckContinuity(c.getLogPositionBefore(batches[0]), batches); err != nil {
 		return err
 	}
 	for len(batches) > 0 {
@@ -176,13 +176,13 @@ func (c *Cache) Append(batches []event.Batch) error {
 	return nil
 }
 
-// getTipBefore returns the tip that batch follows. After a hole its term and timestamp are
+// getLogPositionBefore returns the log position that batch follows. After a hole its term and timestamp are
 // upper bounds, so a read by time never selects a batch whose predecessor might also qualify.
-func (c *Cache) getTipBefore(batch event.Batch) event.Tip {
-	if tip := c.lastIndex.end.tip; batch.Index() == tip.Index+1 {
-		return tip
+func (c *Cache) getLogPositionBefore(batch event.Batch) event.LogPosition {
+	if logPosition := c.lastIndex.end.logPosition; batch.Index() == logPosition.Index+1 {
+		return logPosition
 	}
-	return event.Tip{
+	return event.LogPosition{
 		Index:     batch.Index() - 1,
 		Term:      batch.Term(),
 		Checksum:  batch.PreviousChecksum(),
@@ -193,8 +193,8 @@ func (c *Cache) getTipBefore(batch event.Batch) event.Tip {
 
 // appendToSegment writes the batches that fit in the open segment or in a new one, and returns the rest.
 func (c *Cache) appendToSegment(batches []event.Batch) (remaining []event.Batch, err error) {
-	previous := c.getTipBefore(batches[0])
-	if c.writer.file != nil && (previous != c.lastIndex.end.tip || !hasRoomFor(batches[0], c.lastIndex.end.position, c.segmentBytes)) {
+	previous := c.getLogPositionBefore(batches[0])
+	if c.writer.file != nil && (previous != c.lastIndex.end.logPosition || !hasRoomFor(batches[0], c.lastIndex.end.position, c.segmentBytes)) {
 		if err := c.sealSegment(); err != nil {
 			return nil, err
 		}

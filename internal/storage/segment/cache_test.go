@@ -67,12 +67,12 @@ func TestCacheStaysCorrectAndBounded(t *testing.T) {
 				}
 				memory.SetCapacity(-1)
 			default:
-				if RequireNoError(t, cache.Append(model[from:])); cache.Tip() != GetTip(model) {
-					t.Fatalf("tip is %+v, expected %+v", cache.Tip(), GetTip(model))
+				if RequireNoError(t, cache.Append(model[from:])); cache.LogPosition() != GetLogPosition(model) {
+					t.Fatalf("tip is %+v, expected %+v", cache.LogPosition(), GetLogPosition(model))
 				}
 			}
 			requireCorrectOrAbsent(t, cache, model)
-			if report, err := Verify(memory, testDirectory, event.Tip{}, 0); err != nil || report.TotalBytes > maxBytes {
+			if report, err := Verify(memory, testDirectory, event.LogPosition{}, 0); err != nil || report.TotalBytes > maxBytes {
 				t.Fatalf("the cache takes %d of %d bytes, and Verify returned %v", report.TotalBytes, maxBytes, err)
 			}
 		}
@@ -109,7 +109,7 @@ func TestCacheKeepsTheNewestBatchesAcrossHolesAndRestarts(t *testing.T) {
 			t.Errorf("Read(%d) returned %v", index, err)
 		}
 	}
-	if report, err := Verify(memory, testDirectory, event.Tip{}, 0); err != nil || !report.IsCache || len(report.Damage) > 0 {
+	if report, err := Verify(memory, testDirectory, event.LogPosition{}, 0); err != nil || !report.IsCache || len(report.Damage) > 0 {
 		t.Errorf("Verify returned %+v and %v", report, err)
 	}
 	if _, err := OpenCache(memory, testDirectory, event.ClusterID{2}, 32_000); err == nil || !strings.Contains(err.Error(), testClusterID.String()) {
@@ -122,7 +122,7 @@ func TestCacheWritesBackSteadilyAndNeverSyncs(t *testing.T) {
 	cache := openTestCache(t, memory, 16<<20)
 	unwrittenBytes := 0
 	for range 200 {
-		batch := BuildBatch(cache.Tip(), 1, 0, make([]byte, 20_000))
+		batch := BuildBatch(cache.LogPosition(), 1, 0, make([]byte, 20_000))
 		counts := countOperations(memory, func() { RequireNoError(t, cache.Append([]event.Batch{batch})) })
 		if unwrittenBytes += len(batch); counts[vfs.OperationWriteback] > 0 {
 			unwrittenBytes = 0

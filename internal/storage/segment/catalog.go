@@ -19,7 +19,7 @@ type catalog struct {
 
 	mutex    sync.Mutex
 	segments []descriptor
-	// lastIndex indexes the last segment, and its end is the tip.
+	// lastIndex indexes the last segment, and its end is the log position.
 	lastIndex sparseIndex
 	// cachedIndexes belong to sealed segments. The least recently used is first.
 	cachedIndexes []cachedIndex
@@ -37,25 +37,25 @@ type cachedIndex struct {
 type view struct {
 	descriptor
 	readMode
-	// end is the tip that the next segment follows, or the tip of the log. The segment is
+	// end is the log position that the next segment follows, or the log position of the log. The segment is
 	// responsible for all batches through it, even those of a missing file.
-	end event.Tip
+	end event.LogPosition
 	// index has no entries until it is loaded.
 	index      sparseIndex
 	generation uint64
 }
 
-// Tip describes the last stored batch.
-func (c *catalog) Tip() event.Tip {
+// LogPosition describes the last stored batch.
+func (c *catalog) LogPosition() event.LogPosition {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.lastIndex.end.tip
+	return c.lastIndex.end.logPosition
 }
 
 func (c *catalog) getLastSegment() descriptor { return c.segments[len(c.segments)-1] }
 
 // describeNextSegment names a new last segment that follows previous.
-func (c *catalog) describeNextSegment(previous event.Tip) descriptor {
+func (c *catalog) describeNextSegment(previous event.LogPosition) descriptor {
 	if len(c.segments) == 0 {
 		return descriptor{previous: previous}
 	}
@@ -67,12 +67,12 @@ func (c *catalog) findView(isReached target) (view, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := sort.Search(len(c.segments), func(i int) bool { return isReached(c.segments[i].previous) })
-	if next == 0 || !isReached(c.lastIndex.end.tip) {
+	if next == 0 || !isReached(c.lastIndex.end.logPosition) {
 		return view{}, ErrNotStored
 	}
 	found := view{descriptor: c.segments[next-1], generation: c.generation}
 	if next == len(c.segments) {
-		found.end, found.index = c.lastIndex.end.tip, c.lastIndex
+		found.end, found.index = c.lastIndex.end.logPosition, c.lastIndex
 		return found, nil
 	}
 	found.end = c.segments[next].previous
@@ -111,7 +111,7 @@ func (c *catalog) openView(isReached target) (view, *fileReader, error) {
 
 // loadIndex reads or rebuilds the index of a sealed segment. Only the result's header, index
 // and gaps are meaningful.
-func (c *catalog) loadIndex(reader *fileReader, segment descriptor, end event.Tip) (summary, error) {
+func (c *catalog) loadIndex(reader *fileReader, segment descriptor, end event.LogPosition) (summary, error) {
 	fileHeader, err := reader.readHeader()
 	if err != nil {
 		return summary{}, err
@@ -129,7 +129,7 @@ func (c *catalog) loadIndex(reader *fileReader, segment descriptor, end event.Ti
 		return summary{}, err
 	}
 	rebuilt.checkEnd(segment, end)
-	if c.isCache() || rebuilt.index.end.tip == end {
+	if c.isCache() || rebuilt.index.end.logPosition == end {
 		c.saveIndex(segment, rebuilt.index)
 	} else {
 		// Nothing ties the file to its successor, so it may be an old version whose last batches

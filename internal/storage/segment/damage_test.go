@@ -43,7 +43,7 @@ func repairLog(t T, log *Log, batches []event.Batch, groupSize event.Index) {
 
 func requireNoWrongRead(t T, log *Log, batches []event.Batch) {
 	t.Helper()
-	for i := range log.Tip().Index {
+	for i := range log.LogPosition().Index {
 		actual, err := log.Read(i+1, maxIndex, 2000)
 		if err != nil && !errors.Is(err, ErrDamaged) || !AreEqual(actual, batches[i:int(i)+len(actual)]) {
 			t.Fatalf("Read(%d) returned wrong batches or error %v", i+1, err)
@@ -55,8 +55,8 @@ func requireIntactDisk(t T, memory *vfs.Memory, batches []event.Batch) {
 	t.Helper()
 	image := memory.Clone()
 	image.Crash(NewRandom(uint64(len(batches))))
-	report, err := Verify(image, testDirectory, event.Tip{}, 0)
-	if err != nil || len(report.Damage) > 0 || report.HasTornTail || report.Tip != GetTip(batches) {
+	report, err := Verify(image, testDirectory, event.LogPosition{}, 0)
+	if err != nil || len(report.Damage) > 0 || report.HasTornTail || report.LogPosition != GetLogPosition(batches) {
 		t.Fatalf("Verify returned %+v and %v, expected tip %d", report, err, len(batches))
 	}
 }
@@ -65,14 +65,14 @@ func requireIntactDisk(t T, memory *vfs.Memory, batches []event.Batch) {
 func restoreLog(t T, memory *vfs.Memory, segmentBytes int64, batches []event.Batch, groupSize event.Index) Recovery {
 	t.Helper()
 	log, recovery := openTestLog(t, memory, segmentBytes)
-	commitIndex, tipIndex := recovery.Committed.Index, log.Tip().Index
-	if recovery.Committed != GetTip(batches[:commitIndex]) || !AreEqual(recovery.Tail, batches[commitIndex:tipIndex]) {
-		t.Fatalf("committed tip %+v or the tail through %d is wrong", recovery.Committed, tipIndex)
+	commitIndex, logPositionIndex := recovery.Committed.Index, log.LogPosition().Index
+	if recovery.Committed != GetLogPosition(batches[:commitIndex]) || !AreEqual(recovery.Tail, batches[commitIndex:logPositionIndex]) {
+		t.Fatalf("committed tip %+v or the tail through %d is wrong", recovery.Committed, logPositionIndex)
 	}
 	repairLog(t, log, batches, groupSize)
 	scrubLog(t, log)
 	requireNoWrongRead(t, log, batches)
-	RequireNoError(t, log.Append(batches[tipIndex:]))
+	RequireNoError(t, log.Append(batches[logPositionIndex:]))
 	repairLog(t, log, batches, groupSize)
 	batches = ExtendLog(batches, 9, 1, 0)
 	RequireNoError(t, log.Append(batches[len(batches)-1:]))
@@ -93,13 +93,13 @@ func TestBitFlipInEveryByte(t *testing.T) {
 			memory := original.Clone()
 			RequireNoError(t, memory.FlipBit(path, int64(position*8+position%8)))
 			isInLastWrite := lastBatchPosition >= 0 && position >= lastBatchPosition-recordHeaderBytes
-			report, err := Verify(memory, testDirectory, event.Tip{}, 0)
+			report, err := Verify(memory, testDirectory, event.LogPosition{}, 0)
 			isNamed := len(report.Damage) == 1 && report.Damage[0].File == path
 			if err != nil || !isNamed && (!isInLastWrite || !report.HasTornTail) {
 				t.Fatalf("byte %d of %s: Verify returned %+v and %v", position, path, report, err)
 			}
 			recovery := restoreLog(t, memory, segmentBytes, batches, 1)
-			if !isInLastWrite && (recovery.HasLostBatches || GetTip(recovery.Tail) != GetTip(batches)) {
+			if !isInLastWrite && (recovery.HasLostBatches || GetLogPosition(recovery.Tail) != GetLogPosition(batches)) {
 				t.Fatalf("byte %d of %s: committed damage shortened the log", position, path)
 			}
 		}
@@ -148,7 +148,7 @@ func TestMissingSegmentsAreRecreatedDespiteCrashes(t *testing.T) {
 		for _, path := range paths[firstRemoved : firstRemoved+3] {
 			RequireNoError(t, memory.Remove(path))
 		}
-		if report, err := Verify(memory, testDirectory, event.Tip{}, 0); err != nil || len(report.Damage) != 1 || report.Damage[0].File != paths[firstRemoved] {
+		if report, err := Verify(memory, testDirectory, event.LogPosition{}, 0); err != nil || len(report.Damage) != 1 || report.Damage[0].File != paths[firstRemoved] {
 			t.Fatalf("Verify returned %+v and %v", report, err)
 		}
 		log, recovery := openTestLog(t, memory, 2000)

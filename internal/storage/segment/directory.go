@@ -23,11 +23,11 @@ const (
 //
 //	FIRST_INDEX-SEQUENCE-TERM-END_OFFSET-TIMESTAMP-CHECKSUM.seg
 //
-// With the tip in the name, a lookup opens one file, and a sealed segment is verified against
+// With the log position in the name, a lookup opens one file, and a sealed segment is verified against
 // its successor's name even if the successor's contents are destroyed.
 type descriptor struct {
-	// previous is the tip of the log before the segment.
-	previous event.Tip
+	// previous is the log position of the log before the segment.
+	previous event.LogPosition
 	// sequence counts segments from 0. A skipped number is a hint that a file is missing.
 	sequence uint64
 }
@@ -53,7 +53,7 @@ func parseDescriptor(name string) (parsed descriptor, isValid bool) {
 		}
 		values[i], base = value, 16
 	}
-	parsed = descriptor{sequence: values[1], previous: event.Tip{
+	parsed = descriptor{sequence: values[1], previous: event.LogPosition{
 		Index:     event.Index(values[0] - 1),
 		Term:      event.Term(values[2]),
 		EndOffset: event.Offset(values[3]),

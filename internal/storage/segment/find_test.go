@@ -3,11 +3,13 @@ package segment
 import "github.com/quorlog/quorlog/internal/base/event"
 
 func (c *catalog) FindOffset(offset event.Offset) (event.Index, error) {
-	return c.findIndex(func(tip event.Tip) bool { return tip.EndOffset > offset })
+	return c.findIndex(func(logPosition event.LogPosition) bool { return logPosition.EndOffset > offset })
 }
 
 func (c *catalog) FindTimestamp(timestamp event.Timestamp) (event.Index, error) {
-	return c.findIndex(func(tip event.Tip) bool { return tip.Index > 0 && tip.Timestamp >= timestamp })
+	return c.findIndex(func(logPosition event.LogPosition) bool {
+		return logPosition.Index > 0 && logPosition.Timestamp >= timestamp
+	})
 }
 
 func (c *catalog) findIndex(isReached target) (event.Index, error) {

@@ -28,7 +28,7 @@ import (
 // could be found. Bad bytes at or below any record's such index are damage; above all of them
 // they are a torn write.
 //
-// The previous term and timestamp complete the tip before the batch, so that it is known even
+// The previous term and timestamp complete the log position before the batch, so that it is known even
 // if the previous batch is damaged.
 //
 // The salt is the same throughout a file and unknown to producers. After bad bytes a scanner
@@ -81,7 +81,7 @@ func decodeHeader(buffer []byte) (header, error) {
 
 type record struct {
 	batch       event.Batch
-	previous    event.Tip
+	previous    event.LogPosition
 	position    int64
 	syncedIndex event.Index
 	salt        uint64
@@ -130,7 +130,7 @@ func parseRecord(buffer []byte, position int64) (parsed record, isValid bool) {
 		position:    position,
 		syncedIndex: batch.Index() - event.Index(decoder.ReadUint32()),
 		salt:        decoder.ReadUint64(),
-		previous: event.Tip{
+		previous: event.LogPosition{
 			Index:     batch.Index() - 1,
 			Term:      event.Term(decoder.ReadUint64()),
 			Timestamp: event.Timestamp(decoder.ReadUint64()),

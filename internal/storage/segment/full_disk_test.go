@@ -23,8 +23,8 @@ func TestLastSegmentKeepsItsSpaceOnAFullDisk(t *testing.T) {
 			log.Close()
 
 			log, recovery := openTestLog(t, memory, 1<<20)
-			if RequireStored(t, log, batches); log.Tip() != GetTip(batches) || recovery.HasLostBatches {
-				t.Fatalf("tip is %+v with HasLostBatches=%t, expected %+v", log.Tip(), recovery.HasLostBatches, GetTip(batches))
+			if RequireStored(t, log, batches); log.LogPosition() != GetLogPosition(batches) || recovery.HasLostBatches {
+				t.Fatalf("tip is %+v with HasLostBatches=%t, expected %+v", log.LogPosition(), recovery.HasLostBatches, GetLogPosition(batches))
 			}
 		})
 	}
@@ -41,7 +41,7 @@ func TestTruncationSucceedsIfOverwritingNeedsSpace(t *testing.T) {
 	})
 	RequireNoError(t, log.Truncate(4))
 	log.Close()
-	if log, _ = openTestLog(t, memory, 1<<20); log.Tip() != GetTip(batches[:3]) {
-		t.Fatalf("tip is %+v, expected %+v", log.Tip(), GetTip(batches[:3]))
+	if log, _ = openTestLog(t, memory, 1<<20); log.LogPosition() != GetLogPosition(batches[:3]) {
+		t.Fatalf("tip is %+v, expected %+v", log.LogPosition(), GetLogPosition(batches[:3]))
 	}
 }

@@ -40,7 +40,7 @@ func FuzzDecodeSparseIndex(f *testing.F) {
 }
 
 func FuzzParseDescriptor(f *testing.F) {
-	f.Add(descriptor{previous: GetTip(ExtendLog(nil, 1, 8, 0)), sequence: 3}.formatName())
+	f.Add(descriptor{previous: GetLogPosition(ExtendLog(nil, 1, 8, 0)), sequence: 3}.formatName())
 	f.Fuzz(func(t *testing.T, name string) {
 		if parsed, isValid := parseDescriptor(name); isValid && (parsed.formatName() != name || parsed.getFirstIndex() == 0) {
 			t.Fatalf("%q parses as %+v", name, parsed)

@@ -22,14 +22,14 @@ type LogConfig struct {
 	DurableIndex event.Index
 	// TruncateFrom is the argument of a Truncate that a crash may have interrupted, or 0.
 	TruncateFrom event.Index
-	// Base is a committed tip through which the log needs no batch, or zero. A stored batch at
+	// Base is a committed log position through which the log needs no batch, or zero. A stored batch at
 	// its index is in its history.
-	Base event.Tip
+	Base event.LogPosition
 }
 
 // Log is a voter's durable sequence of batches, from the index after Base.
 //
-// Append, FindTip, Truncate, Repair, SetClusterID and Close must not overlap. An error from them that
+// Append, FindLogPosition, Truncate, Repair, SetClusterID and Close must not overlap. An error from them that
 // matches syscall.ENOSPC can be retried. After one that matches vfs.ErrWriteFailed, the caller
 // must write no more.
 type Log struct {
@@ -38,9 +38,9 @@ type Log struct {
 	newSegmentSalt uint64
 	uncommitted    uncommittedBoundaries
 
-	// needsTrim is true while the files may hold bytes beyond the tip.
+	// needsTrim is true while the files may hold bytes beyond the log position.
 	needsTrim bool
-	// discardedSegments lie beyond the tip and await removal.
+	// discardedSegments lie beyond the log position and await removal.
 	discardedSegments []descriptor
 	// wasLastSealed is true if the last segment once had a successor, and so may be shared.
 	wasLastSealed bool
@@ -52,13 +52,13 @@ type Log struct {
 	// batches stay readable, because the repairs of other members may need them. The mutex guards it.
 	repairSpans []Range
 	// scrubbedIndex is the last batch that the current pass of ScrubNext has covered.
-	// scrubEndIndex is the tip when the pass began, so that it ends however fast the log grows.
+	// scrubEndIndex is the log position when the pass began, so that it ends however fast the log grows.
 	scrubbedIndex, scrubEndIndex event.Index
 	// openFailures has the errors of ListOpenFailures by their segment's last index. The mutex guards it.
 	openFailures map[event.Index]error
 }
 
-// OpenLog opens or creates a log. It changes no segment: whatever lies beyond the recovered tip
+// OpenLog opens or creates a log. It changes no segment: whatever lies beyond the recovered log position
 // stays on the disk until Append, Truncate or DiscardLostBatches. The caller holds the directory's lock.
 func OpenLog(config LogConfig) (*Log, Recovery, error) {
 	segmentBytes := cmp.Or(config.SegmentBytes, DefaultSegmentBytes)

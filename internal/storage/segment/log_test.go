@@ -61,12 +61,12 @@ func requireLookups(t T, stored *catalog, batches []event.Batch) {
 			t.Fatalf("%s = %d, %v; expected %d", call, actual, err, expected)
 		}
 	}
-	tip := GetTip(batches)
-	for offset := range tip.EndOffset + 2 {
+	logPosition := GetLogPosition(batches)
+	for offset := range logPosition.EndOffset + 2 {
 		index, err := stored.FindOffset(offset)
 		requireResult(fmt.Sprint("FindOffset ", offset), index, err, func(batch event.Batch) bool { return batch.EndOffset() > offset })
 	}
-	for timestamp := event.Timestamp(-5); timestamp < tip.Timestamp+10; timestamp += 5 {
+	for timestamp := event.Timestamp(-5); timestamp < logPosition.Timestamp+10; timestamp += 5 {
 		index, err := stored.FindTimestamp(timestamp)
 		requireResult(fmt.Sprint("FindTimestamp ", timestamp), index, err, func(batch event.Batch) bool { return batch.Timestamp() >= timestamp })
 	}
@@ -94,8 +94,8 @@ func TestReadsDoNotDependOnSegmentSize(t *testing.T) {
 				}
 				RequireStored(t, log, model)
 				requireLookups(t, &log.catalog, model)
-				if log.Tip() != GetTip(model) || len(log.ListDamage()) > 0 {
-					t.Fatalf("tip is %+v with damage %v, expected %+v", log.Tip(), log.ListDamage(), GetTip(model))
+				if log.LogPosition() != GetLogPosition(model) || len(log.ListDamage()) > 0 {
+					t.Fatalf("tip is %+v with damage %v, expected %+v", log.LogPosition(), log.ListDamage(), GetLogPosition(model))
 				}
 			}
 		}
@@ -202,7 +202,7 @@ func TestReadersDoNotWaitForTheWriter(t *testing.T) {
 	// The hook runs inside the writer's call, so any lock that the writer holds deadlocks it.
 	memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
 		if operation == vfs.OperationSync || operation == vfs.OperationSyncDirectory || operation == vfs.OperationRename {
-			RequireStored(t, log, batches[:log.Tip().Index])
+			RequireStored(t, log, batches[:log.LogPosition().Index])
 		}
 		return nil
 	})
@@ -254,7 +254,7 @@ func TestHardLinkedSealedSegmentsAreNeverModified(t *testing.T) {
 			contents[path] = ReadFile(t, vfs.OS, path)
 		}
 		replica := openLog(replicaDirectory)
-		keptCount := replica.Tip().Index - truncatedCount
+		keptCount := replica.LogPosition().Index - truncatedCount
 		diverged := ExtendLog(batches[:keptCount], 2, 10, 100)
 		RequireNoError(t, replica.Truncate(keptCount+1))
 		RequireNoError(t, replica.Append(diverged[keptCount:]))
@@ -271,13 +271,13 @@ func TestTornWriteDoesNotExposeARecordInsideAnEvent(t *testing.T) {
 	batches := ExtendLog(nil, 1, 1, 0)
 	inner := record{batch: ExtendLog(batches, 9, 2, 0)[2], syncedIndex: maxIndex}
 	buildOuter := func() event.Batch {
-		return BuildBatch(batches[0].Tip(), 1, 1, append(inner.appendTo(nil), bytes.Repeat([]byte{'x'}, 3*vfs.SectorBytes)...))
+		return BuildBatch(batches[0].LogPosition(), 1, 1, append(inner.appendTo(nil), bytes.Repeat([]byte{'x'}, 3*vfs.SectorBytes)...))
 	}
 	inner.position = headerBytes + getRecordBytes(batches[0]) + recordHeaderBytes + int64(bytes.Index(buildOuter(), []byte(recordMagic)))
 	outer := buildOuter()
 	memory, _ := writeTestLog(t, 1<<16, append(batches, outer))
 	zeroSector(t, memory, inner.position+2*vfs.SectorBytes)
-	if log, recovery := openTestLog(t, memory, 1<<16); log.Tip() != batches[0].Tip() || recovery.HasLostBatches {
-		t.Fatalf("tip is %+v and HasLostBatches is %t", log.Tip(), recovery.HasLostBatches)
+	if log, recovery := openTestLog(t, memory, 1<<16); log.LogPosition() != batches[0].LogPosition() || recovery.HasLostBatches {
+		t.Fatalf("tip is %+v and HasLostBatches is %t", log.LogPosition(), recovery.HasLostBatches)
 	}
 }

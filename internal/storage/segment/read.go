@@ -29,14 +29,14 @@ func (c *catalog) Read(from, through event.Index, maxBytes int) ([]event.Batch, 
 	return c.ReadAt(newIndexTarget(from), through, maxBytes)
 }
 
-// ReadAt is Read from the log's first batch whose tip satisfies isReached, even if it is after
+// ReadAt is Read from the log's first batch whose log position satisfies isReached, even if it is after
 // through. It returns ErrNotStored unless the stored batches prove which batch that is.
-func (c *catalog) ReadAt(isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
+func (c *catalog) ReadAt(isReached func(event.LogPosition) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
 	return c.ReadInto(nil, isReached, through, maxBytes)
 }
 
 // ReadInto is ReadAt whose batches may alias buffer, which is nil or from vfs.NewAlignedBuffer.
-func (c *catalog) ReadInto(buffer []byte, isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
+func (c *catalog) ReadInto(buffer []byte, isReached func(event.LogPosition) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
 	_, batches, err := c.runQuery(query{isReached: isReached, through: through, maxBytes: min(max(maxBytes, 0), maxReadBytes), buffer: buffer})
 	return batches, err
 }
@@ -53,7 +53,7 @@ func (c *catalog) runQuery(request query) (first record, batches []event.Batch, 
 			return record{}, nil, err
 		}
 		// A follower's reader asks for each part of a hole, and the index alone proves the miss.
-		if c.isCache() && !request.isReached(segment.index.end.tip) {
+		if c.isCache() && !request.isReached(segment.index.end.logPosition) {
 			reader.close()
 			return record{}, nil, ErrNotStored
 		}
@@ -93,25 +93,25 @@ func querySegment(reader *fileReader, segment *view, request query) (first recor
 	if err := records.fillWindow(minRecordBytes, readEnd-start.position); err != nil {
 		return record{}, nil, Range{}, err
 	}
-	for tip := start.tip; !request.isReached(tip); tip = first.batch.Tip() {
+	for logPosition := start.logPosition; !request.isReached(logPosition); logPosition = first.batch.LogPosition() {
 		first, err = records.readRecord()
 		if err != nil && !errors.Is(err, io.EOF) {
 			return record{}, nil, Range{}, err
 		}
-		if err != nil || first.batch.Index() <= tip.Index || first.batch.Index() > segment.end.Index {
-			return record{}, nil, findGap(tip, segment.end), nil
+		if err != nil || first.batch.Index() <= logPosition.Index || first.batch.Index() > segment.end.Index {
+			return record{}, nil, findGap(logPosition, segment.end), nil
 		}
-		if gap = findGap(tip, first.previous); request.isReached(first.previous) {
+		if gap = findGap(logPosition, first.previous); request.isReached(first.previous) {
 			return record{}, nil, gap, nil
 		}
 	}
 	batches = []event.Batch{first.batch}
-	for tip, totalBytes := first.batch.Tip(), len(first.batch); tip.Index < request.through; {
+	for logPosition, totalBytes := first.batch.LogPosition(), len(first.batch); logPosition.Index < request.through; {
 		next, isValid := records.takeBufferedRecord()
-		if totalBytes += len(next.batch); !isValid || totalBytes > request.maxBytes || !next.batch.Follows(tip) {
+		if totalBytes += len(next.batch); !isValid || totalBytes > request.maxBytes || !next.batch.Follows(logPosition) {
 			break
 		}
-		batches, tip = append(batches, next.batch), next.batch.Tip()
+		batches, logPosition = append(batches, next.batch), next.batch.LogPosition()
 	}
 	return first, batches, gap, nil
 }

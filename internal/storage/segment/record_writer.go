@@ -92,12 +92,12 @@ func (w *recordWriter) writeRecords(index sparseIndex, batches []event.Batch, sy
 	}
 	var current record
 	for _, batch := range batches {
-		current = record{batch: batch, previous: index.end.tip, position: index.end.position, syncedIndex: syncedIndex, salt: w.salt}
+		current = record{batch: batch, previous: index.end.logPosition, position: index.end.position, syncedIndex: syncedIndex, salt: w.salt}
 		encoded = current.appendTo(encoded)
 		index.addRecord(&current, w.strideBytes)
 	}
 	clear(buffer[len(encoded):])
-	if syncedIndex < index.end.tip.Index && resemblesTornWrite(encoded) {
+	if syncedIndex < index.end.logPosition.Index && resemblesTornWrite(encoded) {
 		if err := w.syncWithoutLastRecord(buffer, start, current); err != nil {
 			return index, err
 		}

@@ -12,8 +12,8 @@ import (
 
 // Recovery is what OpenLog found.
 type Recovery struct {
-	// Committed is the tip at the highest commit index that a stored batch reports.
-	Committed event.Tip
+	// Committed is the log position at the highest commit index that a stored batch reports.
+	Committed event.LogPosition
 	// Tail is every batch after Committed. It is intact and durable.
 	Tail []event.Batch
 	// HasLostBatches is true if the log ends before a batch that was durable, or may have been, because of
@@ -37,25 +37,25 @@ func (l *Log) recoverLog(config LogConfig) (recovery Recovery, err error) {
 			return Recovery{}, err
 		}
 	}
-	commitIndex, durableIndex, err := l.recoverTip(config)
+	commitIndex, durableIndex, err := l.recoverLogPosition(config)
 	if err != nil {
 		return Recovery{}, err
 	}
-	isTipDamaged, err := l.isFollowedByDamage(config)
+	isLogPositionDamaged, err := l.isFollowedByDamage(config)
 	if err != nil {
 		return Recovery{}, err
 	}
-	l.raiseTipToBase(config.Base)
-	tip := l.Tip()
-	recovery.HasLostBatches = tip.Index < durableIndex || isTipDamaged
-	committed, err := l.findBoundary(min(max(commitIndex, config.Base.Index), tip.Index))
+	l.raiseLogPositionToBase(config.Base)
+	logPosition := l.LogPosition()
+	recovery.HasLostBatches = logPosition.Index < durableIndex || isLogPositionDamaged
+	committed, err := l.findBoundary(min(max(commitIndex, config.Base.Index), logPosition.Index))
 	if err != nil {
 		return Recovery{}, err
 	}
-	recovery.Committed = committed.tip
+	recovery.Committed = committed.logPosition
 	l.uncommitted.setEnd(committed)
-	for from := recovery.Committed.Index + 1; from <= tip.Index; {
-		first, batches, err := l.runQuery(query{isReached: newIndexTarget(from), through: tip.Index, maxBytes: maxReadBytes})
+	for from := recovery.Committed.Index + 1; from <= logPosition.Index; {
+		first, batches, err := l.runQuery(query{isReached: newIndexTarget(from), through: logPosition.Index, maxBytes: maxReadBytes})
 		if err != nil {
 			return Recovery{}, err
 		}
@@ -67,7 +67,7 @@ func (l *Log) recoverLog(config LogConfig) (recovery Recovery, err error) {
 }
 
 // inspectSegments derives what the names of a non-empty directory leave out.
-func (l *Log) inspectSegments(base event.Tip) error {
+func (l *Log) inspectSegments(base event.LogPosition) error {
 	for i := len(l.segments) - 1; i >= 0 && l.writer.clusterID.IsZero(); i-- {
 		fileHeader, err := l.readSegmentHeader(l.segments[i])
 		if err != nil {
@@ -82,9 +82,9 @@ func (l *Log) inspectSegments(base event.Tip) error {
 	return nil
 }
 
-// recoverTip shortens the log until it ends with an intact batch and its remaining gaps are
+// recoverLogPosition shortens the log until it ends with an intact batch and its remaining gaps are
 // committed, and records those as damage. Each pass scans the tail below the previous cut.
-func (l *Log) recoverTip(config LogConfig) (commitIndex, durableIndex event.Index, err error) {
+func (l *Log) recoverLogPosition(config LogConfig) (commitIndex, durableIndex event.Index, err error) {
 	endIndex := cmp.Or(config.TruncateFrom, maxIndex)
 	durableIndex = max(config.DurableIndex, max(config.TruncateFrom, 1)-1)
 	var unreadableEnd int64
@@ -111,10 +111,10 @@ func (l *Log) recoverTip(config LogConfig) (commitIndex, durableIndex event.Inde
 			endIndex = firstIndex
 			continue
 		}
-		// An unreadable block after the tip may hold acknowledged batches. If it is in a segment
-		// that an earlier pass discarded, durableIndex is above the tip already.
+		// An unreadable block after the log position may hold acknowledged batches. If it is in a segment
+		// that an earlier pass discarded, durableIndex is above the log position already.
 		if end := tail.index.end; unreadableEnd > end.position && config.TruncateFrom == 0 {
-			durableIndex = max(durableIndex, end.tip.Index+1)
+			durableIndex = max(durableIndex, end.logPosition.Index+1)
 		}
 		l.lastIndex, l.damage, l.writer.salt = tail.index, tail.gaps, tail.salt
 		break
@@ -176,7 +176,7 @@ func (l *Log) findMissingSegments() (isMissing bool, err error) {
 		} else if err != nil {
 			return false, err
 		}
-		isMissing = isMissing || reader.file == nil || isSkipped && segment.index.end.tip != segment.end
+		isMissing = isMissing || reader.file == nil || isSkipped && segment.index.end.logPosition != segment.end
 		reader.close()
 	}
 	return isMissing, nil

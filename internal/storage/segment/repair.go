@@ -19,7 +19,7 @@ func (l *Log) ListDamage() []Range {
 	defer l.mutex.Unlock()
 	needed := joinRanges(l.damage, l.repairSpans)
 	for i, damaged := range needed {
-		needed[i].First = max(damaged.First, l.getSpool(damaged).tip.Index+1)
+		needed[i].First = max(damaged.First, l.getSpool(damaged).logPosition.Index+1)
 	}
 	return needed
 }
@@ -36,7 +36,7 @@ func (l *Log) ListUnreadableRanges() []Range {
 func (l *Log) RereadDamage(damaged Range, maxBytes int) ([]event.Batch, error) {
 	isReached := newIndexTarget(damaged.First)
 	// An index that was rebuilt during read errors can end too early.
-	if segment, err := l.findView(isReached); err == nil && segment.index.end.tip != segment.end {
+	if segment, err := l.findView(isReached); err == nil && segment.index.end.logPosition != segment.end {
 		l.mutex.Lock()
 		l.cachedIndexes = slices.DeleteFunc(l.cachedIndexes, func(cached cachedIndex) bool { return cached.segment == segment.descriptor })
 		l.mutex.Unlock()
@@ -47,7 +47,7 @@ func (l *Log) RereadDamage(damaged Range, maxBytes int) ([]event.Batch, error) {
 
 // getSpool returns the zero value if the range has no spool, or has shrunk to within it.
 func (l *Log) getSpool(damaged Range) spool {
-	if current := l.spools[damaged.First]; current.tip.Index < damaged.Last {
+	if current := l.spools[damaged.First]; current.logPosition.Index < damaged.Last {
 		return current
 	}
 	return spool{}
@@ -62,14 +62,14 @@ func (l *Log) Repair(batches []event.Batch) error {
 	if len(batches) == 0 {
 		return nil
 	}
-	if err := CheckContinuity(batches[0].Tip(), batches[1:]); err != nil {
+	if err := CheckContinuity(batches[0].LogPosition(), batches[1:]); err != nil {
 		return err
 	}
 	damage := l.ListUnreadableRanges()
 	l.discardStaleSpools(damage)
 	offered := Range{First: batches[0].Index(), Last: batches[len(batches)-1].Index()}
 	for _, damaged := range damage {
-		next := max(damaged.First, l.getSpool(damaged).tip.Index+1)
+		next := max(damaged.First, l.getSpool(damaged).logPosition.Index+1)
 		if next < offered.First || next > offered.Last {
 			continue
 		}
@@ -103,14 +103,14 @@ func (l *Log) continueRepair(damaged Range, batches []event.Batch) error {
 	if err != nil {
 		return err
 	}
-	if extended.tip.Index < damaged.Last {
+	if extended.logPosition.Index < damaged.Last {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.spools[damaged.First] = extended
 		return nil
 	}
 	defer l.discardSpool(damaged.First)
-	if err = l.checkSuccessor(extended.tip); err == nil {
+	if err = l.checkSuccessor(extended.logPosition); err == nil {
 		err = l.installSpool(damaged, extended)
 	}
 	if errors.Is(err, ErrDamaged) {
@@ -120,22 +120,22 @@ func (l *Log) continueRepair(damaged Range, batches []event.Batch) error {
 	return err
 }
 
-// checkSuccessor verifies that the local log continues from tip.
-func (l *Log) checkSuccessor(tip event.Tip) error {
-	segment, err := l.findView(newIndexTarget(tip.Index))
+// checkSuccessor verifies that the local log continues from log position.
+func (l *Log) checkSuccessor(logPosition event.LogPosition) error {
+	segment, err := l.findView(newIndexTarget(logPosition.Index))
 	if err != nil {
 		return err
 	}
 	expected := segment.end
-	if expected.Index > tip.Index {
-		successor, err := l.readRecordAt(tip.Index + 1)
+	if expected.Index > logPosition.Index {
+		successor, err := l.readRecordAt(logPosition.Index + 1)
 		if err != nil {
 			return err
 		}
 		expected = successor.previous
 	}
-	if tip != expected {
-		return fmt.Errorf("%w: batch %d has checksum %#x, expected %#x", event.ErrCorruptBatch, tip.Index, tip.Checksum, expected.Checksum)
+	if logPosition != expected {
+		return fmt.Errorf("%w: batch %d has checksum %#x, expected %#x", event.ErrCorruptBatch, logPosition.Index, logPosition.Checksum, expected.Checksum)
 	}
 	return nil
 }
@@ -171,7 +171,7 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 	copyBytes, maxBytes := int64(math.MaxInt64), int64(math.MaxInt64)
 	if isThroughEnd {
 		if next == owner.index.end && !hasRoomFor(source.batch, next.position, l.segmentBytes) {
-			segment, next.position = descriptor{previous: next.tip, sequence: owner.sequence + 1}, headerBytes
+			segment, next.position = descriptor{previous: next.logPosition, sequence: owner.sequence + 1}, headerBytes
 		}
 		copyBytes, maxBytes = next.position, max(l.segmentBytes, next.position+getRecordBytes(source.batch))
 	} else if !owner.isSealed && !l.needsTrim {
@@ -180,12 +180,12 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 	var partialBlock []byte
 	err = l.rewriteSegment(segment, owner.readMode, copyBytes, func(original *fileReader, output vfs.File) error {
 		salt, err := l.restoreHeader(original, output)
-		for err == nil && source.batch != nil && next.tip.Index < owner.end.Index && hasRoomFor(source.batch, next.position, maxBytes) {
-			repaired := record{batch: source.batch, previous: next.tip, position: next.position, syncedIndex: maxIndex, salt: salt}
+		for err == nil && source.batch != nil && next.logPosition.Index < owner.end.Index && hasRoomFor(source.batch, next.position, maxBytes) {
+			repaired := record{batch: source.batch, previous: next.logPosition, position: next.position, syncedIndex: maxIndex, salt: salt}
 			if err := writeTemporary(output, repaired.appendTo(nil), repaired.position); err != nil {
 				return err
 			}
-			next = boundary{tip: repaired.batch.Tip(), position: repaired.getEndPosition()}
+			next = boundary{logPosition: repaired.batch.LogPosition(), position: repaired.getEndPosition()}
 			err = source.readNextBatch()
 		}
 		if err == nil && !owner.isSealed {
@@ -197,9 +197,9 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 		}
 		copied := owner
 		if copied.descriptor = segment; isThroughEnd {
-			copied.end = next.tip
+			copied.end = next.logPosition
 		}
-		return l.verifyCopy(&copied, original, output, Range{First: firstIndex, Last: next.tip.Index})
+		return l.verifyCopy(&copied, original, output, Range{First: firstIndex, Last: next.logPosition.Index})
 	})
 	if err != nil {
 		return err
@@ -215,8 +215,8 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 	if segment != owner.descriptor {
 		l.segments = slices.Insert(l.segments, slices.Index(l.segments, owner.descriptor)+1, segment)
 	}
-	l.damage = removeRange(l.damage, Range{First: firstIndex, Last: next.tip.Index})
-	l.repairSpans = removeRange(l.repairSpans, Range{First: firstIndex, Last: next.tip.Index})
+	l.damage = removeRange(l.damage, Range{First: firstIndex, Last: next.logPosition.Index})
+	l.repairSpans = removeRange(l.repairSpans, Range{First: firstIndex, Last: next.logPosition.Index})
 	l.invalidateReads()
 	return err
 }
@@ -250,7 +250,7 @@ func (l *Log) verifyCopy(segment *view, original *fileReader, output vfs.File, r
 		l.repairSpans = addRange(l.repairSpans, Range{First: min(repaired.First, copied.gaps[0].First), Last: max(repaired.Last, copied.gaps[len(copied.gaps)-1].Last)})
 		l.mutex.Unlock()
 	}
-	// Until they are trimmed, the bytes after the tip decide whether the next OpenLog reports a loss.
+	// Until they are trimmed, the bytes after the log position decide whether the next OpenLog reports a loss.
 	if len(copied.gaps) > 0 || !segment.isSealed && l.needsTrim && original.unreadableEnd > segment.index.end.position {
 		return newUnreadableError(l.getSegmentPath(segment.descriptor), original)
 	}
@@ -270,18 +270,18 @@ func (l *Log) rebuildIndex(segment descriptor) error {
 // findRepairStart returns the boundary in owner before a batch that is known to be on the checksum chain.
 func (l *Log) findRepairStart(owner *view, batch event.Batch) (boundary, error) {
 	if batch.Index() == owner.getFirstIndex() {
-		return boundary{tip: owner.previous, position: headerBytes}, CheckContinuity(owner.previous, []event.Batch{batch})
+		return boundary{logPosition: owner.previous, position: headerBytes}, CheckContinuity(owner.previous, []event.Batch{batch})
 	}
 	predecessor, err := l.readRecordAt(batch.Index() - 1)
 	if err != nil {
 		return boundary{}, err
 	}
-	if !batch.Follows(predecessor.batch.Tip()) {
+	if !batch.Follows(predecessor.batch.LogPosition()) {
 		// The file is an old version whose last batches were later truncated.
 		l.recordDamage(owner.generation, Range{First: owner.getFirstIndex(), Last: batch.Index()})
 		return boundary{}, ErrDamaged
 	}
-	return boundary{tip: predecessor.batch.Tip(), position: predecessor.getEndPosition()}, nil
+	return boundary{logPosition: predecessor.batch.LogPosition(), position: predecessor.getEndPosition()}, nil
 }
 
 // restoreHeader writes a header with the salt of the original's surviving records.

@@ -18,8 +18,8 @@ func IsLogSegment(name string) bool { return strings.HasSuffix(name, logSuffix) 
 // LogFile is one segment file of a Log.
 type LogFile struct {
 	Path string
-	// Previous is the tip of the log before the segment.
-	Previous event.Tip
+	// Previous is the log position of the log before the segment.
+	Previous event.LogPosition
 }
 
 // ListLogFiles returns the segment files in path, oldest first.
@@ -41,7 +41,7 @@ type Salvager struct {
 	// ClusterID is zero if no segment header has one.
 	ClusterID event.ClusterID
 	// Last describes the last intact batch, or else the position at which the last segment starts.
-	Last event.Tip
+	Last event.LogPosition
 	// CommitIndex is the base, or a later index that a batch reports as committed.
 	CommitIndex event.Index
 	// SyncedIndex is an index through which the log once was durable. A missing batch above it may be a torn write.
@@ -59,7 +59,7 @@ type Salvager struct {
 }
 
 // NewSalvager reads the end of the log in path. base and truncateFrom are as in LogConfig.
-func NewSalvager(fileSystem vfs.FS, path string, base event.Tip, truncateFrom event.Index) (*Salvager, error) {
+func NewSalvager(fileSystem vfs.FS, path string, base event.LogPosition, truncateFrom event.Index) (*Salvager, error) {
 	s := &Salvager{
 		Last: base, CommitIndex: base.Index, SyncedIndex: base.Index,
 		directory: directory{fileSystem: fileSystem, path: path, suffix: logSuffix}, baseIndex: base.Index, endIndex: cmp.Or(truncateFrom, maxIndex),
@@ -91,7 +91,7 @@ func (s *Salvager) inspectSegment(segment descriptor, hasTail bool) error {
 	}
 	defer reader.close()
 	result, err := summarizeSegment(reader, segment, s.endIndex, maxStrideBytes)
-	if end := result.index.end.tip; end.Index > s.Last.Index {
+	if end := result.index.end.logPosition; end.Index > s.Last.Index {
 		s.Last = end
 	}
 	s.ClusterID, s.CommitIndex = cmp.Or(s.ClusterID, result.header.clusterID), max(s.CommitIndex, result.commitIndex)

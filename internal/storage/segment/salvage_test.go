@@ -37,16 +37,16 @@ func TestSalvagerReportsAnUnreadableEnd(t *testing.T) {
 	log, _, err := OpenLog(LogConfig{FS: fileSystem, Directory: "/log", SegmentBytes: 16 * vfs.BlockBytes})
 	segmenttest.RequireNoError(t, err)
 	// The second batch starts exactly at the second block, so that nothing of it is readable.
-	first := segmenttest.BuildBatch(event.Tip{}, 1, 0, make([]byte, 1000))
-	first = segmenttest.BuildBatch(event.Tip{}, 1, 0, make([]byte, 1000+vfs.BlockBytes-headerBytes-getRecordBytes(first)))
+	first := segmenttest.BuildBatch(event.LogPosition{}, 1, 0, make([]byte, 1000))
+	first = segmenttest.BuildBatch(event.LogPosition{}, 1, 0, make([]byte, 1000+vfs.BlockBytes-headerBytes-getRecordBytes(first)))
 	segmenttest.RequireNoError(t, log.Append([]event.Batch{first}))
-	segmenttest.RequireNoError(t, log.Append([]event.Batch{segmenttest.BuildBatch(first.Tip(), 1, 0, []byte("last"))}))
+	segmenttest.RequireNoError(t, log.Append([]event.Batch{segmenttest.BuildBatch(first.LogPosition(), 1, 0, []byte("last"))}))
 
-	intact, err := NewSalvager(fileSystem, "/log", event.Tip{}, 0)
+	intact, err := NewSalvager(fileSystem, "/log", event.LogPosition{}, 0)
 	if err != nil || intact.Last.Index != 2 || intact.DamagedTailBytes != 0 {
 		t.Fatalf("NewSalvager returned %+v and %v for the intact log", intact, err)
 	}
-	damaged, err := NewSalvager(badSectorFS{FS: fileSystem, position: vfs.BlockBytes}, "/log", event.Tip{}, 0)
+	damaged, err := NewSalvager(badSectorFS{FS: fileSystem, position: vfs.BlockBytes}, "/log", event.LogPosition{}, 0)
 	if err != nil || damaged.Last.Index != 1 || damaged.DamagedTailBytes != vfs.BlockBytes {
 		t.Errorf("NewSalvager returned %+v and %v, expected batch 1 and one damaged block", damaged, err)
 	}
@@ -56,10 +56,10 @@ func TestVerifyReportsAnUnreadableLastSegment(t *testing.T) {
 	fileSystem := vfs.NewMemory()
 	log, _, err := OpenLog(LogConfig{FS: fileSystem, Directory: "/log", SegmentBytes: 16 * vfs.BlockBytes})
 	segmenttest.RequireNoError(t, err)
-	first := segmenttest.BuildBatch(event.Tip{}, 1, 0, []byte("first"))
+	first := segmenttest.BuildBatch(event.LogPosition{}, 1, 0, []byte("first"))
 	segmenttest.RequireNoError(t, log.Append([]event.Batch{first}))
-	segmenttest.RequireNoError(t, log.Append([]event.Batch{segmenttest.BuildBatch(first.Tip(), 1, 0, make([]byte, vfs.BlockBytes))}))
-	if report, err := Verify(badSectorFS{FS: fileSystem, position: vfs.BlockBytes}, "/log", event.Tip{}, 0); err != nil || len(report.Damage) != 1 {
+	segmenttest.RequireNoError(t, log.Append([]event.Batch{segmenttest.BuildBatch(first.LogPosition(), 1, 0, make([]byte, vfs.BlockBytes))}))
+	if report, err := Verify(badSectorFS{FS: fileSystem, position: vfs.BlockBytes}, "/log", event.LogPosition{}, 0); err != nil || len(report.Damage) != 1 {
 		t.Errorf("Verify returned %+v and %v, expected one finding", report, err)
 	}
 }

@@ -22,7 +22,7 @@ type ScrubProgress struct {
 // fails to ListDamage or ListOpenFailures. It is a reader, but its calls must not overlap.
 func (l *Log) ScrubNext(maxBytes int) (progress ScrubProgress, err error) {
 	if l.scrubbedIndex == 0 {
-		l.scrubEndIndex = l.Tip().Index
+		l.scrubEndIndex = l.LogPosition().Index
 	}
 	l.scrubbedIndex = max(l.scrubbedIndex, l.Base().Index)
 	from := l.scrubbedIndex + 1
@@ -38,7 +38,7 @@ func (l *Log) ScrubNext(maxBytes int) (progress ScrubProgress, err error) {
 		progress.VerifiedBytes += len(batch)
 		l.scrubbedIndex++
 	}
-	if l.scrubbedIndex >= min(l.scrubEndIndex, l.Tip().Index) {
+	if l.scrubbedIndex >= min(l.scrubEndIndex, l.LogPosition().Index) {
 		l.scrubbedIndex, progress.IsPassComplete = 0, true
 	}
 	return progress, nil

@@ -22,7 +22,7 @@ import (
 const maxIndex event.Index = math.MaxUint64
 
 var (
-	// ErrNotStored means that the requested batch is beyond the tip or in a hole of a Cache.
+	// ErrNotStored means that the requested batch is beyond the log position or in a hole of a Cache.
 	ErrNotStored = errors.New("batch is not stored")
 	// ErrDamaged is wrapped when a Log stored the requested batch but cannot verify it.
 	ErrDamaged = errors.New("stored data is damaged")
@@ -40,7 +40,7 @@ func (r Range) isEmpty() bool { return r.First == 0 }
 
 // findGap returns the batches that are missing or wrong when the intact records end at found
 // and their successor follows expected.
-func findGap(found, expected event.Tip) Range {
+func findGap(found, expected event.LogPosition) Range {
 	if found.Index == expected.Index && found.Checksum == expected.Checksum {
 		return Range{}
 	}
@@ -48,13 +48,13 @@ func findGap(found, expected event.Tip) Range {
 }
 
 // CheckContinuity returns an error unless batches directly extend the log that ends at previous.
-func CheckContinuity(previous event.Tip, batches []event.Batch) error {
+func CheckContinuity(previous event.LogPosition, batches []event.Batch) error {
 	for _, batch := range batches {
 		if !batch.Follows(previous) {
 			return fmt.Errorf("%w: batch %d with previous checksum %#x does not follow batch %d with checksum %#x",
 				event.ErrCorruptBatch, batch.Index(), batch.PreviousChecksum(), previous.Index, previous.Checksum)
 		}
-		previous = batch.Tip()
+		previous = batch.LogPosition()
 	}
 	return nil
 }

@@ -16,17 +16,17 @@ const indexVersion = 1
 // getStrideBytes returns the least distance between entries of a sparse index.
 func getStrideBytes(segmentBytes int64) int64 { return min(segmentBytes/4, maxStrideBytes) }
 
-// boundary is the position in a segment at which the log has a given tip.
+// boundary is the position in a segment at which the log has a given log position.
 type boundary struct {
-	tip      event.Tip
-	position int64
+	logPosition event.LogPosition
+	position    int64
 }
 
-// target selects a batch: the first whose tip satisfies it. It is monotonic along the log.
-type target func(event.Tip) bool
+// target selects a batch: the first whose log position satisfies it. It is monotonic along the log.
+type target func(event.LogPosition) bool
 
 func newIndexTarget(index event.Index) target {
-	return func(tip event.Tip) bool { return tip.Index >= index }
+	return func(logPosition event.LogPosition) bool { return logPosition.Index >= index }
 }
 
 // sparseIndex locates the records of one segment by index, offset and timestamp. A copy stays
@@ -39,7 +39,7 @@ type sparseIndex struct {
 }
 
 func newSparseIndex(segment descriptor) sparseIndex {
-	start := boundary{tip: segment.previous, position: headerBytes}
+	start := boundary{logPosition: segment.previous, position: headerBytes}
 	return sparseIndex{entries: []boundary{start}, end: start}
 }
 
@@ -47,15 +47,15 @@ func (x *sparseIndex) isEmpty() bool { return x.end.position <= headerBytes }
 
 func (x *sparseIndex) addRecord(added *record, strideBytes int64) {
 	if added.position-x.entries[len(x.entries)-1].position > strideBytes {
-		x.entries = append(x.entries, boundary{tip: added.previous, position: added.position})
+		x.entries = append(x.entries, boundary{logPosition: added.previous, position: added.position})
 	}
-	x.end = boundary{tip: added.batch.Tip(), position: added.getEndPosition()}
+	x.end = boundary{logPosition: added.batch.LogPosition(), position: added.getEndPosition()}
 }
 
 // findBounds returns the nearest known boundaries around the target batch.
 func (x *sparseIndex) findBounds(isReached target) (before, after boundary) {
 	later := x.entries[1:]
-	i := sort.Search(len(later), func(i int) bool { return isReached(later[i].tip) })
+	i := sort.Search(len(later), func(i int) bool { return isReached(later[i].logPosition) })
 	if i == len(later) {
 		return x.entries[i], x.end
 	}
@@ -72,11 +72,11 @@ func (x *sparseIndex) cloneThrough(end boundary) sparseIndex {
 //
 //	version u8 | entry count uvarint | entries | end
 //
-// Each boundary is an event.Tip and a position uvarint.
+// Each boundary is an event.LogPosition and a position uvarint.
 func (x *sparseIndex) encode() []byte {
 	var encoder wire.Encoder
 	putBoundary := func(value boundary) {
-		value.tip.Encode(&encoder)
+		value.logPosition.Encode(&encoder)
 		encoder.PutUvarint(uint64(value.position))
 	}
 	encoder.PutUint8(indexVersion)
@@ -98,7 +98,7 @@ func decodeSparseIndex(payload []byte) (sparseIndex, error) {
 	boundaries := make([]boundary, entryCount+1)
 	minPosition := int64(headerBytes)
 	for i := range boundaries {
-		boundaries[i] = boundary{tip: event.DecodeTip(decoder), position: int64(decoder.ReadUvarint())}
+		boundaries[i] = boundary{logPosition: event.DecodeLogPosition(decoder), position: int64(decoder.ReadUvarint())}
 		if boundaries[i].position < minPosition {
 			decoder.Failf("sparse index position %d is below %d", boundaries[i].position, minPosition)
 		}
@@ -121,13 +121,13 @@ func (d directory) saveIndex(segment descriptor, index sparseIndex) {
 //  2. The segment takes more batches, and is sealed again.
 //  3. A power loss restores the old index, which would report those batches as damaged.
 //
-// end is the tip that the next segment follows.
-func (d directory) readSavedIndex(segment descriptor, reader *fileReader, end event.Tip) (index sparseIndex, isValid bool) {
+// end is the log position that the next segment follows.
+func (d directory) readSavedIndex(segment descriptor, reader *fileReader, end event.LogPosition) (index sparseIndex, isValid bool) {
 	payload, err := vfs.ReadChecksummedFile(d.fileSystem, d.getIndexPath(segment))
 	if err != nil {
 		return sparseIndex{}, false
 	}
-	if index, err = decodeSparseIndex(payload); err != nil || index.entries[0].tip != segment.previous {
+	if index, err = decodeSparseIndex(payload); err != nil || index.entries[0].logPosition != segment.previous {
 		return sparseIndex{}, false
 	}
 	records := scanner{reader: reader, position: index.entries[len(index.entries)-1].position, limit: index.end.position}
@@ -136,8 +136,8 @@ func (d directory) readSavedIndex(segment descriptor, reader *fileReader, end ev
 		if err != nil {
 			return sparseIndex{}, false
 		}
-		if current.batch.Tip() == index.end.tip {
-			return index, index.end.tip == end || hasNoRecordAfter(reader, index.end.position)
+		if current.batch.LogPosition() == index.end.logPosition {
+			return index, index.end.logPosition == end || hasNoRecordAfter(reader, index.end.position)
 		}
 	}
 }

@@ -11,8 +11,8 @@ import (
 func TestIndexFileFromBeforeATruncationIsRebuilt(t *testing.T) {
 	const segmentBytes = 1000
 	appendBatch := func(batches []event.Batch, dataBytes int) []event.Batch {
-		tip := GetTip(batches)
-		return append(batches, BuildBatch(tip, 1, tip.Index, make([]byte, dataBytes)))
+		logPosition := GetLogPosition(batches)
+		return append(batches, BuildBatch(logPosition, 1, logPosition.Index, make([]byte, dataBytes)))
 	}
 	memory, log := writeTestLog(t, segmentBytes, appendBatch(appendBatch(nil, 10), segmentBytes))
 	indexPath := log.getIndexPath(log.segments[0])

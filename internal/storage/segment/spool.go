@@ -13,8 +13,8 @@ import (
 // range. Only the range's last batch can be checked against the local log, so nothing is
 // installed before that batch arrives.
 type spool struct {
-	tip  event.Tip
-	size int64
+	logPosition event.LogPosition
+	size        int64
 }
 
 func (d directory) getSpoolPath(first event.Index) string {
@@ -24,7 +24,7 @@ func (d directory) getSpoolPath(first event.Index) string {
 func (d directory) extendSpool(first event.Index, current spool, batches []event.Batch) (spool, error) {
 	openFile := d.fileSystem.Create
 	if current.size > 0 {
-		if err := CheckContinuity(current.tip, batches[:1]); err != nil {
+		if err := CheckContinuity(current.logPosition, batches[:1]); err != nil {
 			return spool{}, err
 		}
 		openFile = d.fileSystem.OpenReadWrite
@@ -35,7 +35,7 @@ func (d directory) extendSpool(first event.Index, current spool, batches []event
 	}
 	defer file.Close()
 	data := slices.Concat(batches...)
-	return spool{tip: batches[len(batches)-1].Tip(), size: current.size + int64(len(data))}, writeTemporary(file, data, current.size)
+	return spool{logPosition: batches[len(batches)-1].LogPosition(), size: current.size + int64(len(data))}, writeTemporary(file, data, current.size)
 }
 
 // spoolReader iterates over the batches of a spool, verifying each.

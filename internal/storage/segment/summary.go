@@ -40,10 +40,10 @@ func summarizeSegment(reader *fileReader, segment descriptor, endIndex event.Ind
 			result.unreadableEnd = reader.unreadableEnd
 			return result, nil
 		}
-		if current.batch.Index() <= result.index.end.tip.Index {
+		if current.batch.Index() <= result.index.end.logPosition.Index {
 			continue
 		}
-		result.addGap(findGap(result.index.end.tip, current.previous))
+		result.addGap(findGap(result.index.end.logPosition, current.previous))
 		result.index.addRecord(&current, strideBytes)
 		result.salt = current.salt
 		result.commitIndex = max(result.commitIndex, current.batch.CommitIndex())
@@ -63,10 +63,10 @@ func (s *summary) findTornGap(durableIndex event.Index) int {
 	return slices.IndexFunc(s.gaps, func(gap Range) bool { return gap.First > max(durableIndex, s.syncedIndex) })
 }
 
-// checkEnd compares the end of a sealed segment with the tip that its successor follows.
-func (s *summary) checkEnd(segment descriptor, expected event.Tip) {
-	gap := findGap(s.index.end.tip, expected)
-	if !gap.isEmpty() && s.index.end.tip.Index >= expected.Index {
+// checkEnd compares the end of a sealed segment with the log position that its successor follows.
+func (s *summary) checkEnd(segment descriptor, expected event.LogPosition) {
+	gap := findGap(s.index.end.logPosition, expected)
+	if !gap.isEmpty() && s.index.end.logPosition.Index >= expected.Index {
 		// The file belongs to another history, which may diverge at any of its batches.
 		gap.First, s.index = segment.getFirstIndex(), newSparseIndex(segment)
 	}

@@ -12,7 +12,7 @@ import (
 // minRecordNonZeroBytes tells a damaged record header, with its magic, salt and checksums, from flipped bits in preallocated space.
 const minRecordNonZeroBytes = 16
 
-// isFollowedByDamage reports whether the record after the tip fails verification although no torn write explains that.
+// isFollowedByDamage reports whether the record after the log position fails verification although no torn write explains that.
 // Such a record was written completely, so it may have been acknowledged.
 //
 // Records are written over zeros, and a sector is written completely or not at all. A torn record therefore has
@@ -21,7 +21,7 @@ const minRecordNonZeroBytes = 16
 func (l *Log) isFollowedByDamage(config LogConfig) (bool, error) {
 	end := l.lastIndex.end
 	// The records of an interrupted truncation, and those before the base, are not needed.
-	if config.TruncateFrom != 0 || len(l.segments) == 0 || end.tip.Index < config.Base.Index {
+	if config.TruncateFrom != 0 || len(l.segments) == 0 || end.logPosition.Index < config.Base.Index {
 		return false, nil
 	}
 	reader, err := l.openReader(l.getLastSegment(), readMode{})

@@ -29,7 +29,7 @@ func zeroRange(t T, memory *vfs.Memory, start, end int64) {
 func TestLastRecordIsLostUnlessATornWriteExplainsIt(t *testing.T) {
 	const segmentBytes = 8 << 10
 	batches := ExtendLog(nil, 1, 1, 0)
-	batches = append(batches, BuildBatch(batches[0].Tip(), 1, 1, bytes.Repeat([]byte{'x'}, 2*vfs.SectorBytes)))
+	batches = append(batches, BuildBatch(batches[0].LogPosition(), 1, 1, bytes.Repeat([]byte{'x'}, 2*vfs.SectorBytes)))
 	original, _ := writeTestLog(t, segmentBytes, batches)
 	path, start := ListPaths(t, original, testDirectory, ".seg")[0], headerBytes+getRecordBytes(batches[0])
 	end := start + getRecordBytes(batches[1])
@@ -43,8 +43,8 @@ func TestLastRecordIsLostUnlessATornWriteExplainsIt(t *testing.T) {
 	for position := start / vfs.SectorBytes * vfs.SectorBytes; position < end; position += vfs.SectorBytes {
 		memory := original.Clone()
 		zeroRange(t, memory, max(start, position), position+vfs.SectorBytes)
-		if log, recovery := openTestLog(t, memory, segmentBytes); log.Tip() != batches[0].Tip() || recovery.HasLostBatches {
-			t.Fatalf("tip is %+v and HasLostBatches is %t without the sector at %d", log.Tip(), recovery.HasLostBatches, position)
+		if log, recovery := openTestLog(t, memory, segmentBytes); log.LogPosition() != batches[0].LogPosition() || recovery.HasLostBatches {
+			t.Fatalf("tip is %+v and HasLostBatches is %t without the sector at %d", log.LogPosition(), recovery.HasLostBatches, position)
 		}
 	}
 }
@@ -53,7 +53,7 @@ func TestLastRecordIsLostUnlessATornWriteExplainsIt(t *testing.T) {
 func buildZeroPaddedLog(zeroCounts ...int) []event.Batch {
 	batches := ExtendLog(nil, 1, 1, 0)
 	for _, zeroCount := range zeroCounts {
-		batches = append(batches, BuildBatch(GetTip(batches), 1, 1, slices.Concat([]byte("payment"), make([]byte, zeroCount))))
+		batches = append(batches, BuildBatch(GetLogPosition(batches), 1, 1, slices.Concat([]byte("payment"), make([]byte, zeroCount))))
 	}
 	return batches
 }
@@ -99,10 +99,10 @@ func TestInterruptedWriteWithZerosIsNoLoss(t *testing.T) {
 		memory.SetFaultHook(nil)
 		memory.Crash(random)
 		log, recovery := openTestLog(t, memory, segmentBytes)
-		if recovery.HasLostBatches || err == nil && log.Tip() != GetTip(batches) {
-			t.Fatalf("seed %d: HasLostBatches is %t and the tip is %+v after Append returned %v", seed, recovery.HasLostBatches, log.Tip(), err)
+		if recovery.HasLostBatches || err == nil && log.LogPosition() != GetLogPosition(batches) {
+			t.Fatalf("seed %d: HasLostBatches is %t and the tip is %+v after Append returned %v", seed, recovery.HasLostBatches, log.LogPosition(), err)
 		}
-		RequireNoError(t, log.Append(batches[log.Tip().Index:]))
+		RequireNoError(t, log.Append(batches[log.LogPosition().Index:]))
 		RequireStored(t, log, batches)
 	}
 }

@@ -9,31 +9,31 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-// FindTip describes the log through index. If a stored batch reports index+1 as committed, it
+// FindLogPosition describes the log through index. If a stored batch reports index+1 as committed, it
 // needs batch index or the next to be intact.
-func (l *Log) FindTip(index event.Index) (event.Tip, error) {
+func (l *Log) FindLogPosition(index event.Index) (event.LogPosition, error) {
 	end, err := l.findBoundary(index)
-	return end.tip, err
+	return end.logPosition, err
 }
 
 // findBoundary returns the boundary after batch index. Its position is in the segment of that
 // batch, or is the start of the next segment.
 func (l *Log) findBoundary(index event.Index) (boundary, error) {
-	if index == l.lastIndex.end.tip.Index {
+	if index == l.lastIndex.end.logPosition.Index {
 		return l.lastIndex.end, nil
 	}
 	if base := l.getBase(); index == base.Index {
-		return boundary{tip: base}, nil
+		return boundary{logPosition: base}, nil
 	}
 	found, err := l.readRecordAt(index)
 	if err == nil {
-		return boundary{tip: found.batch.Tip(), position: found.getEndPosition()}, nil
+		return boundary{logPosition: found.batch.LogPosition(), position: found.getEndPosition()}, nil
 	}
 	if !errors.Is(err, ErrDamaged) {
 		return boundary{}, err
 	}
 	if next, err := l.readRecordAt(index + 1); err == nil {
-		return boundary{tip: next.previous, position: next.position}, nil
+		return boundary{logPosition: next.previous, position: next.position}, nil
 	}
 	if i, exists := l.uncommitted.searchIndex(index); exists {
 		return l.uncommitted[i], nil
@@ -46,7 +46,7 @@ func (l *Log) findBoundary(index event.Index) (boundary, error) {
 // It is not atomic, and a partial truncation looks like damage. The caller must therefore
 // record from durably before the call, and pass it as LogConfig.TruncateFrom until a call succeeds.
 func (l *Log) Truncate(from event.Index) error {
-	if from = max(from, l.getBase().Index+1); from <= l.lastIndex.end.tip.Index {
+	if from = max(from, l.getBase().Index+1); from <= l.lastIndex.end.logPosition.Index {
 		if err := l.hideBatches(from); err != nil {
 			return err
 		}
@@ -101,7 +101,7 @@ func (l *Log) discardSegments(from event.Index) {
 	}
 }
 
-// trimFiles durably removes all bytes beyond the tip. Otherwise an intact record of a torn or
+// trimFiles durably removes all bytes beyond the log position. Otherwise an intact record of a torn or
 // truncated write could reappear after newer records that end exactly where it starts.
 func (l *Log) trimFiles() error {
 	if !l.needsTrim {
@@ -185,6 +185,6 @@ func (l *Log) zeroLastSegment(file vfs.File, position int64) (isZeroed bool, err
 	return true, nil
 }
 
-// DiscardLostBatches removes whatever lies beyond the tip, so that the next OpenLog does not
+// DiscardLostBatches removes whatever lies beyond the log position, so that the next OpenLog does not
 // report Recovery.HasLostBatches again. It must not overlap Append.
 func (l *Log) DiscardLostBatches() error { return l.trimFiles() }

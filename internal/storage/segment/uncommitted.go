@@ -18,7 +18,7 @@ type uncommittedBoundaries []boundary
 func (u *uncommittedBoundaries) addBatches(position int64, batches []event.Batch) {
 	for _, batch := range batches {
 		position += getRecordBytes(batch)
-		*u = append(*u, boundary{tip: batch.Tip(), position: position})
+		*u = append(*u, boundary{logPosition: batch.LogPosition(), position: position})
 	}
 	committedCount, _ := u.searchIndex(batches[len(batches)-1].CommitIndex())
 	*u = (*u)[committedCount:]
@@ -26,11 +26,11 @@ func (u *uncommittedBoundaries) addBatches(position int64, batches []event.Batch
 
 // setEnd makes end the last boundary.
 func (u *uncommittedBoundaries) setEnd(end boundary) {
-	keptCount, _ := u.searchIndex(end.tip.Index)
+	keptCount, _ := u.searchIndex(end.logPosition.Index)
 	*u = append((*u)[:keptCount], end)
 }
 
 // searchIndex returns how many boundaries precede the one after batch index, and whether u has that one.
 func (u *uncommittedBoundaries) searchIndex(index event.Index) (int, bool) {
-	return slices.BinarySearchFunc(*u, index, func(current boundary, index event.Index) int { return cmp.Compare(current.tip.Index, index) })
+	return slices.BinarySearchFunc(*u, index, func(current boundary, index event.Index) int { return cmp.Compare(current.logPosition.Index, index) })
 }

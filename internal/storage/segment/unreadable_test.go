@@ -19,7 +19,7 @@ const unreadableTestSegmentBytes = 64 * vfs.BlockBytes
 // buildZeroFilledLog returns 8 batches, each of which commits its predecessor and has sectors of zeros like a torn write.
 func buildZeroFilledLog() (batches []event.Batch) {
 	for commitIndex := range event.Index(8) {
-		batches = append(batches, BuildBatch(GetTip(batches), 1, commitIndex, make([]byte, 3*vfs.BlockBytes)))
+		batches = append(batches, BuildBatch(GetLogPosition(batches), 1, commitIndex, make([]byte, 3*vfs.BlockBytes)))
 	}
 	return batches
 }
@@ -49,8 +49,8 @@ func TestUnreadableCommittedBlockOfTheLastSegmentIsRepaired(t *testing.T) {
 		memory, _ := writeTestLog(t, unreadableTestSegmentBytes, batches)
 		disk := &badSegmentFS{badSectorFS{FS: memory, position: position}}
 		log, recovery := openTestLog(t, disk, unreadableTestSegmentBytes)
-		if recovery.HasLostBatches || log.Tip() != GetTip(batches) || len(log.ListDamage()) != 1 {
-			t.Fatalf("block %d: HasLostBatches is %t, the tip is %+v and damage is %v", position, recovery.HasLostBatches, log.Tip(), log.ListDamage())
+		if recovery.HasLostBatches || log.LogPosition() != GetLogPosition(batches) || len(log.ListDamage()) != 1 {
+			t.Fatalf("block %d: HasLostBatches is %t, the tip is %+v and damage is %v", position, recovery.HasLostBatches, log.LogPosition(), log.ListDamage())
 		}
 		RequireNoError(t, log.Repair(batches))
 		disk.position = -1 // The repaired file has other sectors.
@@ -74,8 +74,8 @@ func TestUnreadableLastBatchIsNoTornWrite(t *testing.T) {
 	memory, _ := writeTestLog(t, unreadableTestSegmentBytes, batches)
 	disk := badSectorFS{FS: memory, position: findBlockInBatch(batches, 8)}
 	log, recovery := openTestLog(t, disk, unreadableTestSegmentBytes)
-	if !recovery.HasLostBatches || log.Tip() != batches[6].Tip() {
-		t.Fatalf("HasLostBatches is %t and the tip is %+v, expected the loss of batch 8", recovery.HasLostBatches, log.Tip())
+	if !recovery.HasLostBatches || log.LogPosition() != batches[6].LogPosition() {
+		t.Fatalf("HasLostBatches is %t and the tip is %+v, expected the loss of batch 8", recovery.HasLostBatches, log.LogPosition())
 	}
 	RequireNoError(t, log.Append(batches[7:]))
 	log, _ = openTestLog(t, memory, unreadableTestSegmentBytes)
@@ -84,15 +84,15 @@ func TestUnreadableLastBatchIsNoTornWrite(t *testing.T) {
 
 func TestRepairKeepsTheEvidenceOfAnUnreadableLastBatch(t *testing.T) {
 	batches := buildZeroFilledLog()
-	batches[7] = BuildBatch(batches[6].Tip(), 1, 7, bytes.Repeat([]byte{'x'}, 3*vfs.BlockBytes))
+	batches[7] = BuildBatch(batches[6].LogPosition(), 1, 7, bytes.Repeat([]byte{'x'}, 3*vfs.BlockBytes))
 	memory, _ := writeTestLog(t, unreadableTestSegmentBytes, batches)
 	DamageBatch(t, memory, testDirectory, batches[1])
 	log, _ := openTestLog(t, badSectorFS{FS: memory, position: findBlockInBatch(batches, 8)}, unreadableTestSegmentBytes)
 	if err := log.Repair(batches); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("Repair returned %v, expected EIO", err)
 	}
-	if reopened, _ := openTestLog(t, memory.Clone(), unreadableTestSegmentBytes); reopened.Tip() != GetTip(batches) {
-		t.Fatalf("the tip is %+v after the read errors ended, expected batch 8", reopened.Tip())
+	if reopened, _ := openTestLog(t, memory.Clone(), unreadableTestSegmentBytes); reopened.LogPosition() != GetLogPosition(batches) {
+		t.Fatalf("the tip is %+v after the read errors ended, expected batch 8", reopened.LogPosition())
 	}
 	RequireNoError(t, log.DiscardLostBatches())
 	RequireNoError(t, log.Repair(batches))
@@ -105,7 +105,7 @@ func runOnLastAndSealedSegment(t *testing.T, check func(t *testing.T, log *Log, 
 		t.Run(name, func(t *testing.T) {
 			var batches []event.Batch
 			for commitIndex := range batchCount {
-				batches = append(batches, BuildBatch(GetTip(batches), 1, commitIndex, bytes.Repeat([]byte{'x'}, 3*vfs.BlockBytes)))
+				batches = append(batches, BuildBatch(GetLogPosition(batches), 1, commitIndex, bytes.Repeat([]byte{'x'}, 3*vfs.BlockBytes)))
 			}
 			memory, _ := writeTestLog(t, unreadableTestSegmentBytes, batches)
 			disk := &badSegmentFS{badSectorFS{FS: memory, position: -1}}

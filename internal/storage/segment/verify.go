@@ -26,22 +26,22 @@ type Report struct {
 	// SegmentCount and TotalBytes cover the segment files that exist.
 	SegmentCount int
 	TotalBytes   int64
-	// Tip describes the last intact batch.
-	Tip    event.Tip
-	Damage []Damage
+	// LogPosition describes the last intact batch.
+	LogPosition event.LogPosition
+	Damage      []Damage
 	// HasTornTail is true if a log ends with bytes that no record shows to have been synced and
 	// that fail verification, as a crash leaves them.
 	HasTornTail bool
 	// MayLackEnd is true if a log has no segment, or its last one was sealed or ends within a record.
 	// HasOpenSegment is true if, without those signs, the last segment has room for any batch, or the sparse index files look complete.
 	MayLackEnd, HasOpenSegment bool
-	// LacksNextSegment is true if a log's last segment was sealed at Tip, which happens only once its successor is durable.
+	// LacksNextSegment is true if a log's last segment was sealed at LogPosition, which happens only once its successor is durable.
 	LacksNextSegment bool
 }
 
 // Verify checks every checksum and the checksum chain of the log or cache in path, and writes nothing.
 // base and truncateFrom are as in LogConfig, and zero for a cache.
-func Verify(fileSystem vfs.FS, path string, base event.Tip, truncateFrom event.Index) (Report, error) {
+func Verify(fileSystem vfs.FS, path string, base event.LogPosition, truncateFrom event.Index) (Report, error) {
 	names, err := fileSystem.List(path)
 	if err != nil {
 		return Report{}, err
@@ -60,7 +60,7 @@ func Verify(fileSystem vfs.FS, path string, base event.Tip, truncateFrom event.I
 			return checker.report, err
 		}
 	}
-	return Report{Tip: base, MayLackEnd: true}, nil
+	return Report{LogPosition: base, MayLackEnd: true}, nil
 }
 
 type verifier struct {
@@ -81,7 +81,7 @@ func (v *verifier) addMissingSegment(segment, next descriptor) {
 	}
 }
 
-func (v *verifier) verifySegments(base event.Tip, segments []descriptor) error {
+func (v *verifier) verifySegments(base event.LogPosition, segments []descriptor) error {
 	v.report, v.segments = Report{IsCache: v.isCache(), SegmentCount: len(segments)}, segments
 	if segments[0].previous.Index > base.Index {
 		v.addMissingSegment(descriptor{previous: base}, segments[0])
@@ -108,11 +108,11 @@ func (v *verifier) verifySegment(segment descriptor, later []descriptor) error {
 		return err
 	}
 	v.report.TotalBytes += reader.size
-	v.report.Tip = result.index.end.tip
+	v.report.LogPosition = result.index.end.logPosition
 	v.checkClusterID(segment, result.header.clusterID)
 	switch {
-	case len(later) > 0 && v.report.Tip.Index < later[0].previous.Index && (v.isCache() || later[0].sequence > segment.sequence+1):
-		defer v.addMissingSegment(descriptor{previous: v.report.Tip, sequence: segment.sequence + 1}, later[0])
+	case len(later) > 0 && v.report.LogPosition.Index < later[0].previous.Index && (v.isCache() || later[0].sequence > segment.sequence+1):
+		defer v.addMissingSegment(descriptor{previous: v.report.LogPosition, sequence: segment.sequence + 1}, later[0])
 	case len(later) > 0:
 		result.checkEnd(segment, later[0].previous)
 	case !v.isCache():
@@ -136,7 +136,7 @@ func (v *verifier) verifySegment(segment descriptor, later []descriptor) error {
 	}
 	hasTrailingBytes, err := reader.hasNonZeroBytes(result.index.end.position)
 	if hasTrailingBytes && v.isCache() {
-		v.addDamage(segment, Range{}, fmt.Sprintf("the bytes after batch %d fail verification; the follower ignores them", v.report.Tip.Index))
+		v.addDamage(segment, Range{}, fmt.Sprintf("the bytes after batch %d fail verification; the follower ignores them", v.report.LogPosition.Index))
 	} else if hasTrailingBytes {
 		v.report.HasTornTail = true
 	}
@@ -174,7 +174,7 @@ func (v *verifier) inspectLogEnd(reader *fileReader, position int64) error {
 	}
 	unusedBytes, last := reader.size-position, len(v.segments)-1
 	v.report.MayLackEnd = isTruncated || unusedBytes == 0 || v.hasIndexFile(v.segments[last])
-	v.report.LacksNextSegment = v.endIndex == maxIndex && v.wasSealedAt(v.segments[last], v.report.Tip)
+	v.report.LacksNextSegment = v.endIndex == maxIndex && v.wasSealedAt(v.segments[last], v.report.LogPosition)
 	// A segment with room for any batch is not sealed. Otherwise its missing index file counts only if that of its predecessor was copied.
 	v.report.HasOpenSegment = !v.report.MayLackEnd && (unusedBytes >= recordHeaderBytes+event.MaxBatchBytes || last > 0 && v.hasIndexFile(v.segments[last-1]))
 	return nil
@@ -192,14 +192,14 @@ func (r *fileReader) endsWithinRecord(position int64) (bool, error) {
 	return r.size-position < int64(length) || len(header) < minRecordBytes && countNonZeroBytes(header) > 0, nil
 }
 
-// wasSealedAt reports whether the sparse index file of segment ends at tip. One that ends elsewhere may have outlasted a truncation.
-func (d directory) wasSealedAt(segment descriptor, tip event.Tip) bool {
+// wasSealedAt reports whether the sparse index file of segment ends at log position. One that ends elsewhere may have outlasted a truncation.
+func (d directory) wasSealedAt(segment descriptor, logPosition event.LogPosition) bool {
 	payload, err := vfs.ReadChecksummedFile(d.fileSystem, d.getIndexPath(segment))
 	if err != nil {
 		return false
 	}
 	index, err := decodeSparseIndex(payload)
-	return err == nil && index.end.tip == tip
+	return err == nil && index.end.logPosition == logPosition
 }
 
 // hasIndexFile reports whether segment has a sparse index file, which is written when it is sealed.
@@ -218,7 +218,7 @@ func (v *verifier) checkTail(segment descriptor, reader *fileReader, end boundar
 		return nil
 	}
 	isDamaged, err := reader.hasDamagedRecord(end)
-	if next := end.tip.Index + 1; isDamaged && !slices.ContainsFunc(v.report.Damage, func(damage Damage) bool { return damage.Range.Last >= next }) {
+	if next := end.logPosition.Index + 1; isDamaged && !slices.ContainsFunc(v.report.Damage, func(damage Damage) bool { return damage.Range.Last >= next }) {
 		v.addDamage(segment, Range{First: next, Last: next}, "the batch was written completely, and fails verification")
 	}
 	return err
@@ -228,7 +228,7 @@ func (v *verifier) checkClusterID(segment descriptor, clusterID event.ClusterID)
 	if v.report.ClusterID.IsZero() {
 		v.report.ClusterID = clusterID
 	} else if !clusterID.IsZero() && clusterID != v.report.ClusterID {
-		v.addDamage(segment, Range{First: segment.getFirstIndex(), Last: max(segment.getFirstIndex(), v.report.Tip.Index)},
+		v.addDamage(segment, Range{First: segment.getFirstIndex(), Last: max(segment.getFirstIndex(), v.report.LogPosition.Index)},
 			fmt.Sprintf("the segment belongs to cluster %v and earlier ones to cluster %v", clusterID, v.report.ClusterID))
 	}
 }

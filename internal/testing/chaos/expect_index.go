@@ -33,7 +33,7 @@ func transferLeadership(successor selector) step {
 func expectLaterRequestIDs(r *run) error {
 	const sampleCount = 200
 	return r.useClient(progressTimeout, func(reader *client.Client) error {
-		start := r.config.PrebuiltLog.tip.EndOffset
+		start := r.config.PrebuiltLog.logPosition.EndOffset
 		first, err := reader.Read(r.ctx, client.ReadRequest{From: start, Limit: 1, Consistency: service.ConsistencyLeader})
 		if err != nil {
 			return err

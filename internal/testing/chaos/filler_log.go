@@ -67,9 +67,9 @@ func BuildFillerLog(ctx context.Context, dataParent string, idCount int) (*Prebu
 	})
 	writers.Go(func() error {
 		config := dedup.Config{FS: vfs.OS, Directory: filepath.Join(l.getDataDirectory(), dedup.DirectoryName), Hash: dedup.SipHash}
-		return dedup.Build(ctx, config, idCount, appendFillerID, func() (event.Tip, error) {
+		return dedup.Build(ctx, config, idCount, appendFillerID, func() (event.LogPosition, error) {
 			<-isWritten
-			return l.tip, nil
+			return l.logPosition, nil
 		})
 	})
 	if err := writers.Wait(); err != nil {
@@ -93,7 +93,7 @@ func (l *PrebuiltLog) writeFiller(ctx context.Context, endOffset event.Offset) e
 	l.eventBytes = int64(endOffset) * int64(len(template.Payload))
 	writes, writeCtx := errgroup.WithContext(ctx)
 	writes.SetLimit(1)
-	for l.tip.EndOffset < endOffset && writeCtx.Err() == nil {
+	for l.logPosition.EndOffset < endOffset && writeCtx.Err() == nil {
 		batches := l.generateFiller(template, endOffset)
 		writes.Go(func() error { return log.Append(batches) })
 	}
@@ -102,13 +102,13 @@ func (l *PrebuiltLog) writeFiller(ctx context.Context, endOffset event.Offset) e
 
 // generateFiller returns the next fillerWriteBatches batches, or fewer at endOffset.
 func (l *PrebuiltLog) generateFiller(template event.Append, endOffset event.Offset) (batches []event.Batch) {
-	encoded := make([]event.DetachedBatch, min(fillerWriteBatches, (endOffset-l.tip.EndOffset+fillerBatchAppends-1)/fillerBatchAppends))
+	encoded := make([]event.DetachedBatch, min(fillerWriteBatches, (endOffset-l.logPosition.EndOffset+fillerBatchAppends-1)/fillerBatchAppends))
 	var encoders sync.WaitGroup
 	for i := range encoded {
 		encoders.Go(func() {
-			firstOffset := l.tip.EndOffset + event.Offset(i*fillerBatchAppends)
-			draft := event.Draft{
-				Term: l.state.Term, CommitIndex: l.tip.Index + event.Index(i), Timestamp: event.Timestamp(time.Now().UnixNano()),
+			firstOffset := l.logPosition.EndOffset + event.Offset(i*fillerBatchAppends)
+			draft := event.UnencodedBatch{
+				Term: l.state.Term, CommitIndex: l.logPosition.Index + event.Index(i), Timestamp: event.Timestamp(time.Now().UnixNano()),
 				FeatureLevel: wire.MaxFeatureLevel, Appends: make([]event.Append, min(fillerBatchAppends, endOffset-firstOffset)),
 			}
 			var requestID []byte

@@ -34,13 +34,13 @@ type PrebuiltLog struct {
 	// MinBytes is the size of the batches to build.
 	MinBytes int64
 
-	directory string
-	isBuilt   bool
-	state     raft.HardState
-	tip       event.Tip
-	// lastBatch follows previousTip. It gives the replicated state the feature level that topics need.
-	lastBatch   event.Batch
-	previousTip event.Tip
+	directory   string
+	isBuilt     bool
+	state       raft.HardState
+	logPosition event.LogPosition
+	// lastBatch follows previousLogPosition. It gives the replicated state the feature level that topics need.
+	lastBatch           event.Batch
+	previousLogPosition event.LogPosition
 	// eventBytes counts the encoded events, without request IDs and batch headers.
 	eventBytes, batchBytes int64
 }
@@ -63,7 +63,7 @@ func (l *PrebuiltLog) buildOnce(ctx context.Context, config Config) (err error) 
 	if l.directory, err = os.MkdirTemp(config.DataParent, "quorlog-chaos-history-"); err != nil {
 		return err
 	}
-	l.state = raft.HardState{ClusterID: event.NewClusterID(uuid.New(), event.Tip{}), IsEstablished: true, Term: 1}
+	l.state = raft.HardState{ClusterID: event.NewClusterID(uuid.New(), event.LogPosition{}), IsEstablished: true, Term: 1}
 	group, ctx := errgroup.WithContext(ctx)
 	unwritten, unindexed := make(chan []event.Batch, 4), make(chan []event.Batch, 64)
 	group.Go(func() error {
@@ -106,13 +106,13 @@ func (l *PrebuiltLog) generateWrite(source *loadgen.AppendSource) (batches []eve
 	var encoders sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		encoders.Go(func() {
-			draft := event.Draft{Term: l.state.Term, FeatureLevel: wire.MaxFeatureLevel, Timestamp: event.Timestamp(time.Now().UnixNano()), Appends: make([]event.Append, appendsPerBatch)}
+			draft := event.UnencodedBatch{Term: l.state.Term, FeatureLevel: wire.MaxFeatureLevel, Timestamp: event.Timestamp(time.Now().UnixNano()), Appends: make([]event.Append, appendsPerBatch)}
 			for i := takenCount.Add(1) - 1; i < batchesPerWrite; i = takenCount.Add(1) - 1 {
 				source.FillAppends(draft.Appends)
 				for j := range draft.Appends {
 					eventBytes[i] += int64(len(draft.Appends[j].Payload))
 				}
-				draft.CommitIndex = l.tip.Index + event.Index(i)
+				draft.CommitIndex = l.logPosition.Index + event.Index(i)
 				encoded[i] = draft.Encode(event.CodecZstd)
 			}
 		})
@@ -125,8 +125,8 @@ func (l *PrebuiltLog) generateWrite(source *loadgen.AppendSource) (batches []eve
 }
 
 func (l *PrebuiltLog) chainBatch(detached event.DetachedBatch) event.Batch {
-	l.lastBatch = detached.AttachTo(l.tip)
-	l.previousTip, l.tip, l.batchBytes = l.tip, l.lastBatch.Tip(), l.batchBytes+int64(len(l.lastBatch))
+	l.lastBatch = detached.AttachTo(l.logPosition)
+	l.previousLogPosition, l.logPosition, l.batchBytes = l.logPosition, l.lastBatch.LogPosition(), l.batchBytes+int64(len(l.lastBatch))
 	return l.lastBatch
 }
 
@@ -203,7 +203,7 @@ func (l *PrebuiltLog) installLog(voter localcluster.Member, voterAddresses []str
 	if err := linkDataDirectory(l.getDataDirectory(), voter.DataDirectory); err != nil {
 		return err
 	}
-	machine := logstate.NewMachine(l.previousTip)
+	machine := logstate.NewMachine(l.previousLogPosition)
 	if err := machine.Apply(l.lastBatch); err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ type Scenario struct {
 	overloadsCluster bool
 	// saturatesMachine means that the steps' own generators leave this process short of CPU time.
 	saturatesMachine bool
-	// logsViews has every member log each change of its member list, and not only its own accusations.
+	// logsViews has every member log each change of its member list, and not only its own suspicion reports.
 	logsViews bool
 	// joinsGateways leaves five in six gateways to startDeferredMembers.
 	joinsGateways bool

@@ -87,7 +87,7 @@ func evictIndexPages(r *run) error {
 func expectOldDuplicates(r *run) error {
 	const sampleCount = 200
 	return r.useClient(progressTimeout, func(producer *client.Client) error {
-		for offset, end := event.Offset(0), r.config.PrebuiltLog.tip.EndOffset; offset < end; offset += end/sampleCount + 1 {
+		for offset, end := event.Offset(0), r.config.PrebuiltLog.logPosition.EndOffset; offset < end; offset += end/sampleCount + 1 {
 			receipt, err := producer.Append(r.ctx, string(appendFillerID(nil, offset)), client.Event{})
 			if err != nil {
 				return fmt.Errorf("resend the append at offset %d: %w", offset, err)

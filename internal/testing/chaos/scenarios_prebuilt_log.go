@@ -126,7 +126,7 @@ func measureCatchUp(r *run) error {
 		return err
 	}
 	seconds := time.Since(start).Seconds()
-	liveRate := float64(r.config.Rate) * float64(log.batchBytes) / float64(log.tip.EndOffset)
+	liveRate := float64(r.config.Rate) * float64(log.batchBytes) / float64(log.logPosition.EndOffset)
 	spareRate := min(r.linkBytesPerSecond, float64(r.result.Figures[figureDiskRate])*megabyte) - liveRate
 	copyRate := float64(copiedBytes) / seconds
 	figures := r.result.Figures
@@ -160,7 +160,7 @@ func (r *run) waitForCatchUp() (copiedBytes, leaderBytes int64, err error) {
 		if status.EndOffset > endOffset {
 			endOffset, progressTime = status.EndOffset, time.Now()
 		}
-		if endOffset > r.config.PrebuiltLog.tip.EndOffset && isRecovered.isMet(status) {
+		if endOffset > r.config.PrebuiltLog.logPosition.EndOffset && isRecovered.isMet(status) {
 			r.logf("saw    %s caught up", laggingVoterName)
 			return copiedBytes, leaderBytes, nil
 		}

@@ -28,13 +28,13 @@ func listLoadTopics() []string {
 func (r *run) verifyTopicRegistries() error {
 	completeCount, createdTopics := 0, map[string]service.Topic{}
 	for _, name := range selectRemainingVoters(r) {
-		registered, tip, err := r.readTopicRegistry(name)
+		registered, logPosition, err := r.readTopicRegistry(name)
 		if err != nil {
 			return fmt.Errorf("read the topics of %s: %w", name, err)
 		}
 		expected := map[string]service.Topic{}
 		for topic, firstOffset := range r.topicOffsets {
-			if firstOffset < tip.EndOffset {
+			if firstOffset < logPosition.EndOffset {
 				expected[topic] = service.Topic{Name: topic, PartitionCount: service.DefaultPartitionCount, FirstOffset: firstOffset}
 			}
 		}
@@ -46,7 +46,7 @@ func (r *run) verifyTopicRegistries() error {
 			}
 		}
 		if !maps.Equal(registered, expected) {
-			return fmt.Errorf("%s has the topics %v at end offset %d, expected %v", name, registered, tip.EndOffset, expected)
+			return fmt.Errorf("%s has the topics %v at end offset %d, expected %v", name, registered, logPosition.EndOffset, expected)
 		}
 		if len(registered) >= len(r.topicOffsets) {
 			completeCount++
@@ -59,18 +59,18 @@ func (r *run) verifyTopicRegistries() error {
 	return nil
 }
 
-func (r *run) readTopicRegistry(voterName string) (map[string]service.Topic, event.Tip, error) {
+func (r *run) readTopicRegistry(voterName string) (map[string]service.Topic, event.LogPosition, error) {
 	machine, err := logstate.ReadCheckpoint(vfs.OS, r.cluster.GetMember(voterName).DataDirectory, r.clusterID)
 	if err != nil {
-		return nil, event.Tip{}, err
+		return nil, event.LogPosition{}, err
 	}
-	topics, tip := map[string]service.Topic{}, machine.Tip()
+	topics, logPosition := map[string]service.Topic{}, machine.LogPosition()
 	for _, entry := range machine.List(logstate.TopicPrefix) {
 		topic, err := logstate.DecodeTopic(entry)
 		if err != nil {
-			return nil, tip, err
+			return nil, logPosition, err
 		}
 		topics[topic.Name] = topic
 	}
-	return topics, tip, nil
+	return topics, logPosition, nil
 }

@@ -20,7 +20,7 @@ func BenchmarkFilter(b *testing.B) {
 		appends := make([]event.Append, eventsPerAppend)
 		source.FillAppends(appends)
 		var events []client.Event
-		for record, err := range event.BuildBatch(event.Tip{}, 1, 0, 0, appends).Records(0, eventsPerAppend) {
+		for record, err := range event.BuildBatch(event.LogPosition{}, 1, 0, 0, appends).Records(0, eventsPerAppend) {
 			requireNoError(b, err)
 			key := fmt.Appendf(nil, "depot-%02d", record.Offset)
 			events = append(events, client.Event{Data: record.Data, Key: key, Headers: []client.Header{{Name: "origin", Value: key}}})

@@ -32,11 +32,11 @@ type Log struct {
 	// Codec compresses the batches that are committed afterwards.
 	Codec event.Codec
 
-	mutex    sync.Mutex
-	batches  []event.Batch
-	tip      event.Tip
-	requests map[string]storedRequest
-	topics   *State
+	mutex       sync.Mutex
+	batches     []event.Batch
+	logPosition event.LogPosition
+	requests    map[string]storedRequest
+	topics      *State
 	// extended is notified on each commit.
 	extended notify.Broadcast
 }
@@ -77,8 +77,8 @@ func (l *Log) CommitBatch(appends ...event.Append) {
 
 func (l *Log) commitLocked(appends []event.Append) {
 	timestamp := StartTime.Add(time.Duration(len(l.batches)) * time.Second)
-	draft := event.Draft{Term: 1, CommitIndex: l.tip.Index, Timestamp: event.Timestamp(timestamp.UnixNano()), Appends: appends}
-	batch := draft.Encode(l.Codec).AttachTo(l.tip)
+	draft := event.UnencodedBatch{Term: 1, CommitIndex: l.logPosition.Index, Timestamp: event.Timestamp(timestamp.UnixNano()), Appends: appends}
+	batch := draft.Encode(l.Codec).AttachTo(l.logPosition)
 	for entry := range batch.Directory() {
 		l.requests[string(entry.RequestID)] = storedRequest{event.Receipt{Offset: entry.Offset, Count: entry.EventCount}, entry.ContentHash}
 	}
@@ -87,15 +87,15 @@ func (l *Log) commitLocked(appends []event.Append) {
 		// The write fails if the topic exists.
 		_, _ = l.topics.WriteState(context.Background(), service.StateWrite{Key: key, Value: logstate.EncodeTopic(created), Condition: event.StateCondition{Key: key}})
 	}
-	l.batches, l.tip = append(l.batches, batch), batch.Tip()
+	l.batches, l.logPosition = append(l.batches, batch), batch.LogPosition()
 	l.extended.Notify()
 }
 
 // ConfirmCommit implements service.CommitConfirmer.
-func (l *Log) ConfirmCommit(context.Context) (event.Tip, error) {
+func (l *Log) ConfirmCommit(context.Context) (event.LogPosition, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.tip, nil
+	return l.logPosition, nil
 }
 
 // ListRequestIDs returns the stored request IDs in log order.
@@ -146,13 +146,13 @@ func (l *Log) getPage(request service.ReadRequest) (service.Page, <-chan struct{
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !request.Since.IsZero() {
-		request.From = l.tip.EndOffset
+		request.From = l.logPosition.EndOffset
 		since := event.Timestamp(request.Since.UnixNano())
 		if index := slices.IndexFunc(l.batches, func(batch event.Batch) bool { return batch.Timestamp() >= since }); index >= 0 {
 			request.From = l.batches[index].FirstOffset()
 		}
 	}
-	page := service.Page{From: request.From, NextOffset: request.From, EndOffset: l.tip.EndOffset, EndTimestamp: l.tip.Timestamp}
+	page := service.Page{From: request.From, NextOffset: request.From, EndOffset: l.logPosition.EndOffset, EndTimestamp: l.logPosition.Timestamp}
 	page.IsLeaderRead = request.Consistency != service.ConsistencyFollower
 	first := sort.Search(len(l.batches), func(i int) bool { return l.batches[i].EndOffset() > request.From })
 	end, byteCount := request.From+event.Offset(request.Limit), 0

@@ -52,7 +52,7 @@ func TestCheckpointReplacesAFormerLeadersUncommittedBatches(t *testing.T) {
 		copied, err := s.b.readCheckpoint()
 		s.checker.requireSuccess(err)
 		// A checkpoint's files cover any earlier base. This one has the index of A's last batch.
-		copied.Base = s.checker.log[len(s.a.disk.checksums)-1].Tip()
+		copied.Base = s.checker.log[len(s.a.disk.checksums)-1].LogPosition()
 		s.a.installCheckpoint(copied, neverInterrupted, 0)
 		s.waitForVerification(s.a)
 		s.expectTrue(s.a.disk.store.Log().Base() == copied.Base, "the log of A starts at the checkpoint")
@@ -73,7 +73,7 @@ func TestCheckpointKeepsAcknowledgedBatchesAfterItsBase(t *testing.T) {
 		s.runFor(10 * backgroundInterval)
 		copied, err := s.a.readCheckpoint()
 		s.checker.requireSuccess(err)
-		copied.Base = s.checker.log[len(s.checker.log)-2].Tip()
+		copied.Base = s.checker.log[len(s.checker.log)-2].LogPosition()
 		s.c.installCheckpoint(copied, neverInterrupted, 0)
 		s.waitForVerification(s.c)
 	})

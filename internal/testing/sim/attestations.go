@@ -20,8 +20,8 @@ const idleLogInterval = 500 * time.Millisecond
 
 func (v *voter) recordIdleLog() {
 	d := &v.disk
-	if tip := d.store.Log().Tip(); tip != d.idleTip {
-		d.idleTip, d.idleStepCount = tip, 0
+	if logPosition := d.store.Log().LogPosition(); logPosition != d.idleLogPosition {
+		d.idleLogPosition, d.idleStepCount = logPosition, 0
 	}
 	if d.idleStepCount++; d.idleStepCount%int(idleLogInterval/backgroundInterval) == 0 && !d.isStalled {
 		if err := d.store.RecordSyncedIndex(); !errors.Is(err, syscall.ENOSPC) {

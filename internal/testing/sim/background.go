@@ -20,9 +20,9 @@ const (
 func (v *voter) runBackgroundWork() {
 	c, d := v.cluster, &v.disk
 	hasDivergedPeer := c.countVoters(func(peer *voter) bool { return peer.isRunning && areDiverged(v, peer) }) > 0
-	for _, index := range v.replica.ListRequiredTipIndexes() {
-		if tip, isFound := v.findTip(index); isFound {
-			v.replica.ReportStoredTip(tip)
+	for _, index := range v.replica.ListRequiredLogPositionIndexes() {
+		if logPosition, isFound := v.findLogPosition(index); isFound {
+			v.replica.ReportStoredLogPosition(logPosition)
 		}
 	}
 	if d.isDiverged {
@@ -60,7 +60,7 @@ func (v *voter) runBackgroundWork() {
 	}
 	hasFreeSpace, err := d.store.HasFreeSpace()
 	c.checker.requireSuccess(err)
-	v.replica.SetHealth(raft.Health{IsUnfitToLead: len(damage) > 0, IsStorageFull: !hasFreeSpace, HasDivergedPeer: hasDivergedPeer, FeatureLevel: c.featureLevel})
+	v.replica.SetHealth(raft.Health{IsIneligible: len(damage) > 0, IsStorageFull: !hasFreeSpace, HasDivergedPeer: hasDivergedPeer, FeatureLevel: c.featureLevel})
 }
 
 // fetchBatches asks a random other voter for committed batches.

@@ -97,7 +97,7 @@ func TestBlockedPathsThatFollowTheLeadershipCauseFewTransfers(t *testing.T) {
 
 func TestLeaderWithBlockedPathsCountsTheVoteOfAnUnfitVoter(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.makeUnfitToLead(s.d)
+		s.makeIneligible(s.d)
 		s.e.kill()
 		s.startPathChecks(func(v *voter) bool { return v == s.a })
 		s.proposeAppend(s.a, "uncommitted")
@@ -131,7 +131,7 @@ func TestOneFaultyVoterOfABareMajorityDisqualifiesOnlyItself(t *testing.T) {
 		"requested transfer": func(s *script) {
 			s.expectTrue(s.a.replica.StartTransfer(s.a.getTime(), s.b.id), "the transfer to B starts")
 		},
-		"unfit leader": func(s *script) { s.makeUnfitToLead(s.a) },
+		"unfit leader": func(s *script) { s.makeIneligible(s.a) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {

@@ -44,7 +44,7 @@ func TestNewClusterWaitsForAllVoters(t *testing.T) {
 	runScriptFromEmptyDisks(t, func(s *script) {
 		applyToEach((*voter).start, s.a, s.b, s.c, s.d)
 		s.expectNoElection()
-		s.expectWaitReason(s.a, raft.WaitReasonFounders, s.e)
+		s.expectWaitReason(s.a, raft.WaitReasonInitialVoters, s.e)
 	})
 }
 
@@ -53,7 +53,7 @@ func TestNewClusterNamesTheVoterThatProposesNoClusterID(t *testing.T) {
 		s.holdMessages(raft.KindBootstrap, s.d, s.e)
 		s.startAll()
 		s.expectNoElection()
-		s.expectWaitReason(s.a, raft.WaitReasonFounderProposals, s.e)
-		s.expectWaitReason(s.e, raft.WaitReasonFounders, s.d)
+		s.expectWaitReason(s.a, raft.WaitReasonInitialVoterProposals, s.e)
+		s.expectWaitReason(s.e, raft.WaitReasonInitialVoters, s.d)
 	})
 }

@@ -41,7 +41,7 @@ func newChecker(c *cluster) checker {
 	return checker{
 		cluster: c, leaders: map[event.Term]string{}, votes: map[voteKey]raft.VoterID{},
 		stored: map[string]event.DirectoryEntry{}, appends: map[appendKey]*appendRecord{},
-		state: stateTrace{machine: logstate.NewMachine(event.Tip{})},
+		state: stateTrace{machine: logstate.NewMachine(event.LogPosition{})},
 	}
 }
 
@@ -55,11 +55,11 @@ func (k *checker) requireSuccess(err error) {
 	}
 }
 
-func (k *checker) getCommit() event.Tip {
+func (k *checker) getCommit() event.LogPosition {
 	if len(k.log) == 0 {
-		return event.Tip{}
+		return event.LogPosition{}
 	}
-	return k.log[len(k.log)-1].Tip()
+	return k.log[len(k.log)-1].LogPosition()
 }
 
 func (k *checker) getBatchAt(offset event.Offset) (event.Batch, error) {
@@ -70,13 +70,13 @@ func (k *checker) getBatchAt(offset event.Offset) (event.Batch, error) {
 	return k.log[index], nil
 }
 
-func (k *checker) isCommitted(tip event.Tip) bool {
-	return tip.Index == 0 || int(tip.Index) <= len(k.log) && k.log[tip.Index-1].Tip() == tip
+func (k *checker) isCommitted(logPosition event.LogPosition) bool {
+	return logPosition.Index == 0 || int(logPosition.Index) <= len(k.log) && k.log[logPosition.Index-1].LogPosition() == logPosition
 }
 
-func (k *checker) requireCommitted(name string, tip event.Tip) {
-	if !k.isCommitted(tip) {
-		k.failf("P1, P2: %s treats batch %d of term %d as committed, and the committed log does not have it", name, tip.Index, tip.Term)
+func (k *checker) requireCommitted(name string, logPosition event.LogPosition) {
+	if !k.isCommitted(logPosition) {
+		k.failf("P1, P2: %s treats batch %d of term %d as committed, and the committed log does not have it", name, logPosition.Index, logPosition.Term)
 	}
 }
 
@@ -102,7 +102,7 @@ func (k *checker) observeCommit(v *voter, batches []event.Batch) {
 			k.recordStateWrites(batch)
 			k.checkDurability()
 		}
-		k.requireCommitted(v.name, batch.Tip())
+		k.requireCommitted(v.name, batch.LogPosition())
 	}
 }
 
@@ -174,7 +174,7 @@ func (k *checker) observeRestart(v *voter, image raft.DiskImage) {
 
 func (k *checker) observeServedBatches(name string, batches []event.Batch) {
 	for _, batch := range batches {
-		k.requireCommitted(name, batch.Tip())
+		k.requireCommitted(name, batch.LogPosition())
 		if string(batch) != string(k.log[batch.Index()-1]) {
 			k.failf("P1: %s served different bytes for batch %d", name, batch.Index())
 		}
@@ -182,7 +182,7 @@ func (k *checker) observeServedBatches(name string, batches []event.Batch) {
 }
 
 // observeLeaderRead takes the commit position at the start of a read, and the read's result.
-func (k *checker) observeLeaderRead(expected, actual event.Tip) {
+func (k *checker) observeLeaderRead(expected, actual event.LogPosition) {
 	k.requireCommitted("a leader read", actual)
 	if actual.Index < expected.Index {
 		k.failf("P5: a leader read returned index %d, and index %d had committed before it began", actual.Index, expected.Index)

@@ -17,7 +17,7 @@ func (k *checker) recordTopic(name string, batch event.Batch) {
 	}
 }
 
-// checkTopicRegistry requires exactly the topics of the committed events before the tip of v's state.
+// checkTopicRegistry requires exactly the topics of the committed events before the log position of v's state.
 func (k *checker) checkTopicRegistry(v *voter) {
 	var registered []service.Topic
 	for _, entry := range v.state.machine.List(logstate.TopicPrefix) {
@@ -25,7 +25,7 @@ func (k *checker) checkTopicRegistry(v *voter) {
 		k.requireSuccess(err)
 		registered = append(registered, topic)
 	}
-	endOffset := v.state.machine.Tip().EndOffset
+	endOffset := v.state.machine.LogPosition().EndOffset
 	expected := slices.DeleteFunc(slices.Clone(k.topics), func(topic service.Topic) bool { return topic.FirstOffset >= endOffset })
 	if !slices.Equal(registered, expected) {
 		k.failf("P2: %s has the topics %v at end offset %d, expected %v", v.name, registered, endOffset, expected)

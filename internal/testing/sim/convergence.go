@@ -78,14 +78,14 @@ func (v *voter) isRefutedByCopyIncarnations() bool {
 }
 
 func (v *voter) isRefutedWithCommittedLog() bool {
-	return v.isRunning && v.getWaitReason() == raft.WaitReasonCopiedDirectory && !v.disk.store.Log().Tip().IsBehind(v.cluster.checker.getCommit())
+	return v.isRunning && v.getWaitReason() == raft.WaitReasonCopiedDirectory && !v.disk.store.Log().LogPosition().IsBehind(v.cluster.checker.getCommit())
 }
 
 func (c *cluster) hasConverged() bool {
 	commit := c.checker.getCommit()
-	return !slices.ContainsFunc(c.followers, func(f *follower) bool { return f.view.Tip() != commit }) &&
+	return !slices.ContainsFunc(c.followers, func(f *follower) bool { return f.view.LogPosition() != commit }) &&
 		!slices.ContainsFunc(c.voters, func(v *voter) bool {
-			return v.isRunning && (!v.isVerified() || v.hasLostDisk() || v.summary.StoredIndex != commit.Index || v.intake.index.Tip() != commit || v.state.machine.Tip() != commit)
+			return v.isRunning && (!v.isVerified() || v.hasLostDisk() || v.summary.StoredIndex != commit.Index || v.intake.index.LogPosition() != commit || v.state.machine.LogPosition() != commit)
 		})
 }
 
@@ -94,10 +94,10 @@ func (c *cluster) describeMembers() string {
 	for _, v := range c.machines {
 		waitReason, missing := v.replica.FindWaitReason()
 		fmt.Fprintf(&description, "%s: running %t, %+v, wait reason %d %v, indexed %d, applied %d, damage %v\n",
-			v.name, v.isRunning, v.summary, waitReason, missing, v.intake.index.Tip().Index, v.state.machine.Tip().Index, v.disk.store.ListDamage())
+			v.name, v.isRunning, v.summary, waitReason, missing, v.intake.index.LogPosition().Index, v.state.machine.LogPosition().Index, v.disk.store.ListDamage())
 	}
 	for _, f := range c.followers {
-		fmt.Fprintf(&description, "%s: index %d\n", f.name, f.view.Tip().Index)
+		fmt.Fprintf(&description, "%s: index %d\n", f.name, f.view.LogPosition().Index)
 	}
 	return description.String()
 }

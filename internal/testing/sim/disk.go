@@ -45,9 +45,9 @@ type disk struct {
 	hasMarker bool
 	// isLost is true from a wipe, rollback or corruption until the voter is durably verified.
 	isLost bool
-	// idleTip ended the log during the last idleStepCount steps of background work.
-	idleTip       event.Tip
-	idleStepCount int
+	// idleLogPosition ended the log during the last idleStepCount steps of background work.
+	idleLogPosition event.LogPosition
+	idleStepCount   int
 	// isOnlyReplaced is true while isLost means only that a machine with a known loss has fenced under this name.
 	isOnlyReplaced bool
 	// hasDamagedTail is true while the only fault of the disk is a flipped bit in its last batch.

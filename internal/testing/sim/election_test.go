@@ -122,7 +122,7 @@ func TestDelayedHeartbeatRepliesConfirmNoLaterRead(t *testing.T) {
 	runScript(t, func(s *script) {
 		var isEarlierConfirmed, isLaterConfirmed bool
 		replies := s.holdMessages(raft.KindHeartbeatReply, anyVoter, s.a)
-		s.readVoter(s.a, func(event.Tip) { isEarlierConfirmed = true })
+		s.readVoter(s.a, func(event.LogPosition) { isEarlierConfirmed = true })
 		s.runFor(2 * raft.HeartbeatInterval)
 		s.a.pause()
 		s.runFor(settleDelay)
@@ -131,7 +131,7 @@ func TestDelayedHeartbeatRepliesConfirmNoLaterRead(t *testing.T) {
 		s.commitAppend("not-on-a")
 
 		s.a.resume()
-		s.readVoter(s.a, func(event.Tip) { isLaterConfirmed = true })
+		s.readVoter(s.a, func(event.LogPosition) { isLaterConfirmed = true })
 		s.deliverMessages(replies)
 		s.runFor(observationPeriod)
 		s.expectTrue(isEarlierConfirmed && !isLaterConfirmed, "the replies confirm only the read that preceded them")

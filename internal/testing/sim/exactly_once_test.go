@@ -140,7 +140,7 @@ func TestCommitTimeoutIsUnknownAndReadersContinue(t *testing.T) {
 		s.expectTrue(s.waitForOutcome(s.submitAppend(s.gateways[0], "entry", "")).hasCode(problem.OutcomeUnknown), "the outcome is unknown")
 		applyToEach(func(v *voter) { v.disk.isStalled = false }, s.c, s.d, s.e)
 		for _, reader := range s.followers {
-			s.waitUntil(reader.name+" shows the entry without a later append", func() bool { return reader.view.Tip().EndOffset == 2 })
+			s.waitUntil(reader.name+" shows the entry without a later append", func() bool { return reader.view.LogPosition().EndOffset == 2 })
 		}
 		s.expectDuplicate("entry", event.Receipt{Offset: 1})
 	})

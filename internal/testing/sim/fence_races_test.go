@@ -19,7 +19,7 @@ func TestFenceReplyOfSupersededIncarnationIsCancelledWhenItsSuccessorIsAlreadyKn
 		fromB := s.holdMatching(func(sent envelope) bool { return sent.sender == s.b && sent.receiver != s.c && hasFence(sent) })
 		fenceReplies := s.holdMessages(raft.KindFenceReply, s.c, s.b)
 		s.holdMatching(func(sent envelope) bool { return sent.Nonce == firstNonceOfC && hasFence(sent) })
-		s.holdMessages(raft.KindAskReply, s.a, s.b)
+		s.holdMessages(raft.KindIncarnationQueryReply, s.a, s.b)
 		s.b.restartWiped()
 		s.waitUntil("C answers the fence", func() bool { return len(fenceReplies.collected) > 0 })
 
@@ -31,10 +31,10 @@ func TestFenceReplyOfSupersededIncarnationIsCancelledWhenItsSuccessorIsAlreadyKn
 		s.waitUntil("the entry commits", func() bool { return s.isCommitted("entry") })
 
 		s.network.cutBothWays(s.a.host, s.b.host)
-		s.holdMessages(raft.KindAskReply, anyVoter, s.c)
+		s.holdMessages(raft.KindIncarnationQueryReply, anyVoter, s.c)
 		s.c.cutPower()
 		s.runFor(settleDelay)
-		asks := s.holdMessages(raft.KindAsk, s.c, s.b)
+		asks := s.holdMessages(raft.KindIncarnationQuery, s.c, s.b)
 		isolation.matches = func(sent envelope) bool { return !asks.matches(sent) && (sent.sender == s.b || sent.receiver == s.b) }
 		s.c.start()
 		s.deliverMessages(asks)
@@ -76,8 +76,8 @@ func raceWithReplacement(s *script, fenceCount int, isCopy bool) {
 	replacement.start()
 	s.waitUntil("the replacement chooses its incarnation", func() bool { return replacement.summary.Phase == raft.PhaseFencing })
 	replacement.disk.isStalled = true
-	s.holdMessages(raft.KindAskReply, s.a, original)
-	s.holdMessages(raft.KindAskReply, s.b, original)
+	s.holdMessages(raft.KindIncarnationQueryReply, s.a, original)
+	s.holdMessages(raft.KindIncarnationQueryReply, s.b, original)
 	original.start()
 	for range fenceCount {
 		s.waitUntil("E asks", func() bool { return original.summary.Phase == raft.PhaseAsking })
@@ -105,7 +105,7 @@ func TestMarkerDoesNotCoverStateThatAnotherHostWrote(t *testing.T) {
 		s.deliverMessages(requestsOfB)
 		s.waitUntil("B leads", s.b.isLeading)
 
-		s.holdMessages(raft.KindAskReply, anyVoter, s.c)
+		s.holdMessages(raft.KindIncarnationQueryReply, anyVoter, s.c)
 		s.c.moveVolume(false)
 		s.c.rollBackDisk()
 		s.c.start()
@@ -135,7 +135,7 @@ func TestRecoveringVotersReportAnAbandonedFenceToItsOwner(t *testing.T) {
 		abandoned := *fences.collected[0].Message
 		abandoned.Vector[s.d.id].Nonce = ^raft.Nonce(0) // It wins the tie with the present incarnation.
 
-		replies := s.holdMessages(raft.KindAskReply, s.d, anyVoter)
+		replies := s.holdMessages(raft.KindIncarnationQueryReply, s.d, anyVoter)
 		applyToEach((*voter).restartWiped, s.c, s.e)
 		for _, receiver := range []*voter{s.c, s.e} {
 			s.waitUntil(receiver.name+" asks", func() bool { return receiver.summary.Phase == raft.PhaseAsking })

@@ -31,11 +31,11 @@ func newFollower(member *uplink) *follower {
 func (f *follower) startFollower() {
 	f.startUplink()
 	f.startGossip(service.RoleFollower, func(service.Member) {})
-	f.view, f.selector = feedplan.NewView(event.Tip{}, f.cluster.tailBytes), feedplan.NewParentSelector()
+	f.view, f.selector = feedplan.NewView(event.LogPosition{}, f.cluster.tailBytes), feedplan.NewParentSelector()
 	f.scheduleRepeatedly(feedplan.ConfirmInterval, func() {
-		f.confirmCommit(func(tip event.Tip) {
+		f.confirmCommit(func(logPosition event.LogPosition) {
 			f.confirmTime = f.getTime()
-			f.view.RecordConfirmedTip(f.confirmTime, tip)
+			f.view.RecordConfirmedLogPosition(f.confirmTime, logPosition)
 		})
 	})
 	f.scheduleRepeatedly(feedInterval, f.pollParents)
@@ -49,7 +49,7 @@ func (f *follower) pollParents() {
 	}
 	topology.IsLinkCongested = f.forwarder.GetLeadership().IsLinkCongested
 	topology.Followers = f.gossip.ListEndpoints(service.RoleFollower)
-	progress := feedplan.Progress{TipIndex: f.view.Tip().Index, CommitIndex: f.view.GetConfirmedTip().Index, ConfirmTime: f.confirmTime}
+	progress := feedplan.Progress{LogPositionIndex: f.view.LogPosition().Index, CommitIndex: f.view.GetConfirmedLogPosition().Index, ConfirmTime: f.confirmTime}
 	selection := f.selector.SelectSubscriptions(f.getTime(), topology, progress)
 	for i, subscription := range append(selection.Watches, selection.Parent, selection.Candidate) {
 		isWatch := i < len(selection.Watches)
@@ -66,35 +66,35 @@ func (f *follower) pollSource(subscription feedplan.Subscription, isWatch bool, 
 	if subscription.ID == 0 || subscription.Source.Name != source.name {
 		return
 	}
-	from := f.view.Tip().Index + 1
+	from := f.view.LogPosition().Index + 1
 	f.cluster.network.sendRequest(f.host, source, func() (int, func()) {
-		batches, sourceTip := (*view).ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), fetchChunkBytes)), (*view).Tip()
+		batches, sourceLogPosition := (*view).ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), fetchChunkBytes)), (*view).LogPosition()
 		if isWatch {
 			batches = nil
 		}
 		return feedplan.CountBytes(batches), func() {
 			f.cluster.checker.requireSuccess(f.view.Append(f.getTime(), batches))
-			if !isWatch && batches == nil && sourceTip.Index >= from {
+			if !isWatch && batches == nil && sourceLogPosition.Index >= from {
 				f.view.SkipToConfirmed(f.getTime())
 			}
-			f.selector.ObserveFrame(f.getTime(), subscription.ID, sourceTip.Index, f.view.Tip().Index, batches != nil)
+			f.selector.ObserveFrame(f.getTime(), subscription.ID, sourceLogPosition.Index, f.view.LogPosition().Index, batches != nil)
 		}
 	})
 }
 
-// serveRead calls answer with the tip that the follower shows, unless the read times out.
-func (f *follower) serveRead(read feedplan.Read, remainingPollCount int, answer func(event.Tip)) {
+// serveRead calls answer with the log position that the follower shows, unless the read times out.
+func (f *follower) serveRead(read feedplan.Read, remainingPollCount int, answer func(event.LogPosition)) {
 	switch f.view.DecideRead(read) {
 	case feedplan.StepServe, feedplan.StepAnswerEmpty:
 		f.cluster.checker.observeServedBatches(f.name, f.view.ReadMemory(feedplan.NewQuery(read.Start, fetchChunkBytes)))
-		answer(f.view.Tip())
+		answer(f.view.LogPosition())
 	case feedplan.StepConfirm:
-		f.confirmCommit(func(tip event.Tip) {
-			f.view.RecordConfirmedTip(f.getTime(), tip)
-			read.Confirmed = &tip
+		f.confirmCommit(func(logPosition event.LogPosition) {
+			f.view.RecordConfirmedLogPosition(f.getTime(), logPosition)
+			read.Confirmed = &logPosition
 			f.serveRead(read, remainingPollCount, answer)
 		})
-	case feedplan.StepAwaitTip, feedplan.StepAwaitEvent:
+	case feedplan.StepAwaitLogPosition, feedplan.StepAwaitEvent:
 		if remainingPollCount > 0 {
 			f.schedule(feedInterval, func() { f.serveRead(read, remainingPollCount-1, answer) })
 		}

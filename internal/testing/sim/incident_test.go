@@ -38,7 +38,7 @@ func TestLeaderReplacedDuringLongFsyncNoLongerActsAsLeader(t *testing.T) {
 		s.a.disk.isStalled = true
 		s.commitAppend("during-stall")
 		s.runFor(100 * time.Second)
-		s.readVoter(s.a, func(event.Tip) { s.expectTrue(false, "A confirms no read") })
+		s.readVoter(s.a, func(event.LogPosition) { s.expectTrue(false, "A confirms no read") })
 		s.proposeAppend(s.a, "sent-to-a")
 		s.a.disk.isStalled = false
 		s.expectNoElection()

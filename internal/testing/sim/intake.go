@@ -22,13 +22,13 @@ type intake struct {
 	// queued are the inputs of the next step, which stepTimer runs.
 	queued    node.Inputs
 	stepTimer *timer
-	// encoding holds the drafts that are not yet proposed, and tip is the batch before them.
-	encoding      []*event.Draft
-	tip           event.Tip
+	// encoding holds the drafts that are not yet proposed, and log position is the batch before them.
+	encoding      []*event.UnencodedBatch
+	logPosition   event.LogPosition
 	rejectedCount int
 
 	marker admission.Marker
-	// proposalTimes belong to the uncommitted batches through tip.
+	// proposalTimes belong to the uncommitted batches through log position.
 	proposalTimes []clock.Instant
 }
 
@@ -78,9 +78,9 @@ func (v *voter) maintainIndex() {
 
 func (in *intake) addControls(controls []node.Control) {
 	for _, control := range controls {
-		if control.Kind == node.ControlCommit && control.Tip.Term == in.tip.Term {
+		if control.Kind == node.ControlCommit && control.LogPosition.Term == in.logPosition.Term {
 			in.marker.ObserveCommitDuration(in.voter.getTime().Sub(in.proposalTimes[0]))
-			in.proposalTimes = in.proposalTimes[len(in.proposalTimes)-int(in.tip.Index-control.Tip.Index):]
+			in.proposalTimes = in.proposalTimes[len(in.proposalTimes)-int(in.logPosition.Index-control.LogPosition.Index):]
 		}
 		in.queued.Controls = append(in.queued.Controls, control)
 		in.scheduleStep()
@@ -101,12 +101,12 @@ func (in *intake) runStep() {
 	}
 }
 
-func (in *intake) StartTerm(tip event.Tip) {
-	in.tip, in.rejectedCount, in.proposalTimes = tip, 0, nil
-	in.index.CheckLeaderTip(tip)
+func (in *intake) StartTerm(logPosition event.LogPosition) {
+	in.logPosition, in.rejectedCount, in.proposalTimes = logPosition, 0, nil
+	in.index.CheckLeaderLogPosition(logPosition)
 }
 
-func (in *intake) StartProposal(draft *event.Draft) {
+func (in *intake) StartProposal(draft *event.UnencodedBatch) {
 	if in.encoding = append(in.encoding, draft); len(in.encoding) == 1 {
 		in.voter.schedule(in.voter.cluster.drawDuration(0, in.voter.cluster.maxWakeupDelay), in.proposeDrafts)
 	}
@@ -116,8 +116,8 @@ func (in *intake) proposeDrafts() {
 	drafts := in.encoding
 	in.encoding = nil
 	for _, draft := range drafts {
-		batch := draft.Encode(event.CodecNone).AttachTo(in.tip)
-		in.tip, in.proposalTimes = batch.Tip(), append(in.proposalTimes, in.voter.getTime())
+		batch := draft.Encode(event.CodecNone).AttachTo(in.logPosition)
+		in.logPosition, in.proposalTimes = batch.LogPosition(), append(in.proposalTimes, in.voter.getTime())
 		in.voter.applyReplicaInput(func(now clock.Instant) {
 			if in.HasRejection() || !in.voter.replica.Propose(now, batch) {
 				in.rejectedCount++
@@ -146,7 +146,7 @@ func (in *intake) StartLookup(lookup node.Lookup) error {
 
 func (in *intake) StartDelivery(replies sequencer.Replies) { replies.Deliver() }
 
-func (in *intake) BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.Draft {
+func (in *intake) BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.UnencodedBatch {
 	return current.NextControlBatch(&in.voter.state.queue, timestamp)
 }
 

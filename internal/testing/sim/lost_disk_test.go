@@ -133,7 +133,7 @@ func TestCorruptUncommittedBatchDoesNotBlockRecovery(t *testing.T) {
 
 func TestVoterWithUnrepairedDamageDoesNotCampaign(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.makeUnfitToLead(s.b)
+		s.makeIneligible(s.b)
 		s.a.kill()
 		s.startElection(s.b)
 		s.expectNoElection()

@@ -47,10 +47,10 @@ func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVot
 	c.checker.requireSuccess(err)
 	state, last := image.State, image.Committed
 	if len(image.Tail) > 0 {
-		last = image.Tail[len(image.Tail)-1].Tip()
+		last = image.Tail[len(image.Tail)-1].LogPosition()
 	}
 	if !state.IsEstablished {
-		state.ClusterID = event.NewClusterID([16]byte(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.random.Uint64()), 0)), event.Tip{})
+		state.ClusterID = event.NewClusterID([16]byte(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.random.Uint64()), 0)), event.LogPosition{})
 	}
 	state.IsEstablished, state.HasLostData, state.IsSuperseded = true, false, false
 	state.Term += drawElement[event.Term](c.random, 1, 5)
@@ -62,7 +62,7 @@ func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVot
 	write := raft.DiskWrite{Sequence: 1, State: &state}
 	for commitIndex := image.Committed.Index; len(write.Batches) < batchCount; commitIndex = last.Index {
 		batch := event.BuildBatch(last, state.Term, commitIndex, last.Timestamp+1, nil)
-		write.Batches, last = append(write.Batches, batch), batch.Tip()
+		write.Batches, last = append(write.Batches, batch), batch.LogPosition()
 	}
 	c.checker.requireSuccess(store.Apply([]raft.DiskWrite{write}))
 	c.checker.requireSuccess(store.Close())
@@ -93,18 +93,18 @@ func (v *voter) restoreOwnDirectory() {
 // areDiverged is the check that two voters' drivers make when they connect.
 func areDiverged(a, b *voter) bool {
 	return (a.disk.isDiverged || b.disk.isDiverged) &&
-		(raft.HasDiverged(a.summary.Commit, b.summary.Commit, a.findTip) || raft.HasDiverged(b.summary.Commit, a.summary.Commit, b.findTip))
+		(raft.HasDiverged(a.summary.Commit, b.summary.Commit, a.findLogPosition) || raft.HasDiverged(b.summary.Commit, a.summary.Commit, b.findLogPosition))
 }
 
-func (v *voter) findTip(index event.Index) (event.Tip, bool) {
+func (v *voter) findLogPosition(index event.Index) (event.LogPosition, bool) {
 	if !v.disk.isDiverged {
-		return v.cluster.checker.log[index-1].Tip(), true
+		return v.cluster.checker.log[index-1].LogPosition(), true
 	}
 	if index <= v.disk.store.Log().Base().Index {
-		return v.cluster.checker.log[index-1].Tip(), true // The archive has it.
+		return v.cluster.checker.log[index-1].LogPosition(), true // The archive has it.
 	}
-	tip, err := v.disk.store.Log().FindTip(index)
-	return tip, err == nil
+	logPosition, err := v.disk.store.Log().FindLogPosition(index)
+	return logPosition, err == nil
 }
 
 func (f *faultInjector) moveVolumes() {

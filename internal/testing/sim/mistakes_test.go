@@ -230,7 +230,7 @@ func restoreDBesideE(s *script) {
 	s.holdMessages(raft.KindCopy, s.d, s.a, s.b, s.c)
 	s.holdMessages(raft.KindHeartbeat, s.a, s.d)
 	s.holdMessages(raft.KindAppend, s.a, s.d)
-	s.holdMessages(raft.KindAskReply, anyVoter, s.e)
+	s.holdMessages(raft.KindIncarnationQueryReply, anyVoter, s.e)
 	// The incarnation of D rises above the one that it has in the copy.
 	for range 2 {
 		s.d.rebootHost()

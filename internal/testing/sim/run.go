@@ -23,7 +23,7 @@ const (
 
 // Result describes a run. Equal seeds give equal results.
 type Result struct {
-	Commit              event.Tip
+	Commit              event.LogPosition
 	ElectionCount       int
 	StepCount           uint64
 	ForwardedBatchCount int

@@ -123,8 +123,8 @@ func (v *voter) corruptEvent(requestID string) {
 	v.flipBit(filePath, 8*int64(byteOffset))
 }
 
-// makeUnfitToLead leaves v with damage that it knows of and cannot repair.
-func (s *script) makeUnfitToLead(v *voter) {
+// makeIneligible leaves v with damage that it knows of and cannot repair.
+func (s *script) makeIneligible(v *voter) {
 	v.disk.isRepairStalled = true
 	v.corruptEvent("initial")
 	s.waitUntil(v.name+" finds the damage", func() bool { return len(v.disk.store.ListDamage()) > 0 })

@@ -11,7 +11,7 @@ func TestStalledDiskDoesNotDelayARecoveryBesideThreeHealthyVoters(t *testing.T) 
 	runScript(t, func(s *script) {
 		s.b.disk.isStalled = true
 		s.holdMatching(func(sent envelope) bool {
-			isDelayed := sent.sender == s.d && sent.Kind == raft.KindAskReply
+			isDelayed := sent.sender == s.d && sent.Kind == raft.KindIncarnationQueryReply
 			if isDelayed {
 				sent.receiver.schedule(100*time.Millisecond, func() { sent.receiver.receiveMessage(sent.sender, sent.Message) })
 			}

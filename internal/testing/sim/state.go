@@ -26,7 +26,7 @@ type pendingStateWrite struct {
 
 // openState continues from the disk's checkpoint or a snapshot of the previous process's state, or replays the log.
 func (v *voter) openState() {
-	machine := logstate.NewMachine(event.Tip{})
+	machine := logstate.NewMachine(event.LogPosition{})
 	if v.cluster.archive.isEnabled && !v.disk.isDiverged {
 		if stored, err := logstate.ReadCheckpoint(v.disk.data, dataDirectory, v.replica.GetClusterID()); err == nil {
 			machine = stored
@@ -42,7 +42,7 @@ func (v *voter) openState() {
 
 func (v *voter) updateState() {
 	state := &v.state
-	batches := v.readCommitted(state.machine.Tip().Index + 1)
+	batches := v.readCommitted(state.machine.LogPosition().Index + 1)
 	for _, batch := range batches {
 		v.cluster.checker.requireSuccess(state.machine.Apply(batch))
 	}
@@ -74,8 +74,8 @@ func (v *voter) serveStateWrite(request forward.Request, reply func(forward.Outc
 func (c *cluster) writeState() {
 	gateway := drawElement(c.random, c.gateways...)
 	gateway.executeAction(func() {
-		gateway.confirmCommit(func(commit event.Tip) {
-			record := event.ControlRecord{Ticket: event.WriteTicket{Nonce: c.random.Uint64(), BaseIndex: commit.Index}}
+		gateway.confirmCommit(func(commit event.LogPosition) {
+			record := event.ControlRecord{Ticket: event.IdempotencyToken{Nonce: c.random.Uint64(), BaseIndex: commit.Index}}
 			if record.Key = drawElement(c.random, "cursor/a", "cursor/b"); c.drawChance(0.8) {
 				record.Value = fmt.Append(nil, record.Ticket.Nonce)
 			}

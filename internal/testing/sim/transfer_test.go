@@ -22,7 +22,7 @@ func TestLeaderWithStalledDiskCommitsAndLaterTransfers(t *testing.T) {
 func TestLeaderWithStalledDiskTransfersWhenOnlySomeVotersCanLead(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.e.kill()
-		s.makeUnfitToLead(s.b)
+		s.makeIneligible(s.b)
 		s.a.disk.isStalled = true
 		s.commitAppend("during-stall")
 		expectTransfer(s)
@@ -31,7 +31,7 @@ func TestLeaderWithStalledDiskTransfersWhenOnlySomeVotersCanLead(t *testing.T) {
 
 func TestLeaderThatStaysUnfitTransfers(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.makeUnfitToLead(s.a)
+		s.makeIneligible(s.a)
 		s.runFor(2 * time.Second)
 		s.expectTrue(s.a.isLeading(), "A leads while a repair may still be quick")
 		expectTransfer(s)
@@ -40,7 +40,7 @@ func TestLeaderThatStaysUnfitTransfers(t *testing.T) {
 
 func TestLeaderThatIsRepairedQuicklyStays(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.makeUnfitToLead(s.a)
+		s.makeIneligible(s.a)
 		s.runFor(2 * time.Second)
 		s.a.disk.isRepairStalled = false
 		s.expectNoElection()

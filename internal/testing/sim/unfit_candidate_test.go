@@ -8,7 +8,7 @@ import (
 
 // giveUnfitVoterTheLongestLog leaves B unfit, with a batch that no other running voter has.
 func giveUnfitVoterTheLongestLog(s *script) {
-	s.makeUnfitToLead(s.b)
+	s.makeIneligible(s.b)
 	s.holdMessages(raft.KindAppend, s.a, s.c, s.d, s.e)
 	s.proposeAppend(s.a, "on-a-and-b")
 	s.a.kill()

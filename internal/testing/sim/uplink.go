@@ -111,7 +111,7 @@ func (u *uplink) serveAppend(request event.Append, timeout time.Duration, callba
 }
 
 // confirmCommit calls receive only on success.
-func (u *uplink) confirmCommit(receive func(event.Tip)) {
+func (u *uplink) confirmCommit(receive func(event.LogPosition)) {
 	checker := &u.cluster.checker
 	expected := checker.getCommit()
 	u.submitOperation(forward.Operation{Kind: forward.KindConfirmCommit}, 2*time.Second, func(outcome forward.Outcome) {

@@ -109,12 +109,12 @@ func (c *cluster) sendAttempt(request event.Append, onAcknowledged func()) {
 func (c *cluster) readLeader() {
 	for _, target := range c.machines {
 		if target.summary.Leader == target.id {
-			c.readVoter(target, func(event.Tip) {})
+			c.readVoter(target, func(event.LogPosition) {})
 		}
 	}
 }
 
-func (c *cluster) readVoter(target *voter, onConfirmed func(event.Tip)) {
+func (c *cluster) readVoter(target *voter, onConfirmed func(event.LogPosition)) {
 	expected := c.checker.getCommit()
 	target.executeAction(func() {
 		target.serveRequest(forward.Request{Operation: forward.Operation{Kind: forward.KindConfirmCommit}}, func(outcome forward.Outcome) {
@@ -131,15 +131,15 @@ func (w *workload) readFollower() {
 	from := drawElement(w.random, 0, w.seenEndOffset, event.Offset(w.random.Uint64N(uint64(commit.EndOffset)+1)))
 	read := feedplan.Read{Start: feedplan.AtOffset(from), MinEndOffset: drawElement(w.random, 0, w.seenEndOffset), IsLeaderRead: w.drawChance(0.2)}
 	target.executeAction(func() {
-		target.serveRead(read, 40, func(tip event.Tip) {
-			w.checker.requireCommitted(target.name, tip)
-			if minimum := max(read.MinEndOffset, target.shownEndOffset); tip.EndOffset < minimum {
-				w.checker.failf("P2: %s showed end offset %d after %d was shown", target.name, tip.EndOffset, minimum)
+		target.serveRead(read, 40, func(logPosition event.LogPosition) {
+			w.checker.requireCommitted(target.name, logPosition)
+			if minimum := max(read.MinEndOffset, target.shownEndOffset); logPosition.EndOffset < minimum {
+				w.checker.failf("P2: %s showed end offset %d after %d was shown", target.name, logPosition.EndOffset, minimum)
 			}
-			if isEmpty := tip.EndOffset <= from; (isEmpty || read.IsLeaderRead) && tip.EndOffset < commit.EndOffset && from < commit.EndOffset {
-				w.checker.failf("P5: %s reported %d as the end of the log, which had reached %d", target.name, tip.EndOffset, commit.EndOffset)
+			if isEmpty := logPosition.EndOffset <= from; (isEmpty || read.IsLeaderRead) && logPosition.EndOffset < commit.EndOffset && from < commit.EndOffset {
+				w.checker.failf("P5: %s reported %d as the end of the log, which had reached %d", target.name, logPosition.EndOffset, commit.EndOffset)
 			}
-			target.shownEndOffset, w.seenEndOffset = tip.EndOffset, max(w.seenEndOffset, tip.EndOffset)
+			target.shownEndOffset, w.seenEndOffset = logPosition.EndOffset, max(w.seenEndOffset, logPosition.EndOffset)
 		})
 	})
 }

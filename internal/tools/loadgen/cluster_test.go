@@ -29,10 +29,10 @@ type fakeCluster struct {
 
 	members []service.Member
 
-	mutex   sync.Mutex
-	tip     event.Tip
-	batches []event.Batch
-	entries map[string]event.DirectoryEntry
+	mutex       sync.Mutex
+	logPosition event.LogPosition
+	batches     []event.Batch
+	entries     map[string]event.DirectoryEntry
 }
 
 // startServers returns a Config for a short run against the cluster.
@@ -74,9 +74,9 @@ func (c *fakeCluster) storeAppend(request event.Append) (event.Receipt, error) {
 	defer c.mutex.Unlock()
 	entry, isDuplicate := c.entries[request.RequestID]
 	if !isDuplicate {
-		entry = event.DirectoryEntry{Offset: c.tip.EndOffset, EventCount: request.EventCount, ContentHash: request.HashContent()}
-		batch := event.BuildBatch(c.tip, 1, c.tip.Index, event.Timestamp(time.Now().UnixNano()), []event.Append{request})
-		c.batches, c.tip, c.entries[request.RequestID] = append(c.batches, batch), batch.Tip(), entry
+		entry = event.DirectoryEntry{Offset: c.logPosition.EndOffset, EventCount: request.EventCount, ContentHash: request.HashContent()}
+		batch := event.BuildBatch(c.logPosition, 1, c.logPosition.Index, event.Timestamp(time.Now().UnixNano()), []event.Append{request})
+		c.batches, c.logPosition, c.entries[request.RequestID] = append(c.batches, batch), batch.LogPosition(), entry
 	}
 	if entry.ContentHash != request.HashContent() {
 		return event.Receipt{}, problem.Errorf(problem.RequestIDConflict, "different content")
@@ -128,8 +128,8 @@ func (m fakeMember) Read(_ context.Context, request service.ReadRequest) (servic
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	page := service.Page{
-		From: request.From, NextOffset: max(request.From, min(request.From+event.Offset(request.Limit), m.tip.EndOffset)),
-		EndOffset: m.tip.EndOffset, IsLeaderRead: request.Consistency == service.ConsistencyLeader,
+		From: request.From, NextOffset: max(request.From, min(request.From+event.Offset(request.Limit), m.logPosition.EndOffset)),
+		EndOffset: m.logPosition.EndOffset, IsLeaderRead: request.Consistency == service.ConsistencyLeader,
 	}
 	index := sort.Search(len(m.batches), func(i int) bool { return m.batches[i].EndOffset() > page.From })
 	for ; index < len(m.batches) && m.batches[index].FirstOffset() < page.NextOffset; index++ {

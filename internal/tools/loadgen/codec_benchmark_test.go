@@ -9,8 +9,8 @@ import (
 )
 
 // buildDrafts splits 8,192 appends of source into drafts of appendCount each.
-func buildDrafts(b *testing.B, source workload, appendCount int) []event.Draft {
-	drafts := make([]event.Draft, 8192/appendCount)
+func buildDrafts(b *testing.B, source workload, appendCount int) []event.UnencodedBatch {
+	drafts := make([]event.UnencodedBatch, 8192/appendCount)
 	var buffer eventBuffer
 	for number := range checker.AppendNumber(len(drafts) * appendCount) {
 		request, err := event.NewAppend(source.formatRequestID(number), "", source.generateEvents(number, &buffer)...)
@@ -37,7 +37,7 @@ func BenchmarkCodec(b *testing.B) {
 	}
 }
 
-func measureEncoding(b *testing.B, drafts []event.Draft, codec event.Codec) {
+func measureEncoding(b *testing.B, drafts []event.UnencodedBatch, codec event.Codec) {
 	byteCount, appendCount := 0, 0
 	for b.Loop() {
 		for _, draft := range drafts {
@@ -48,10 +48,10 @@ func measureEncoding(b *testing.B, drafts []event.Draft, codec event.Codec) {
 	b.ReportMetric(float64(b.Elapsed())/float64(appendCount), "ns/append")
 }
 
-func measureReading(b *testing.B, drafts []event.Draft, codec event.Codec) {
+func measureReading(b *testing.B, drafts []event.UnencodedBatch, codec event.Codec) {
 	var batches []event.Batch
 	for _, draft := range drafts {
-		batches = append(batches, draft.Encode(codec).AttachTo(event.Tip{}))
+		batches = append(batches, draft.Encode(codec).AttachTo(event.LogPosition{}))
 	}
 	byteCount := 0
 	for b.Loop() {

@@ -121,7 +121,7 @@ func TestServerBugsAreDetected(t *testing.T) {
 		checker.RuleSameLog: {editPage: func(member service.Member, page *service.Page) {
 			if member.Name == "follower-4" && page.From == 0 && page.NextOffset > 0 {
 				divergent, _ := event.NewAppend("divergent", "", event.Event{})
-				page.Batches, page.NextOffset = []event.Batch{event.BuildBatch(event.Tip{}, 1, 0, 0, []event.Append{divergent})}, 1
+				page.Batches, page.NextOffset = []event.Batch{event.BuildBatch(event.LogPosition{}, 1, 0, 0, []event.Append{divergent})}, 1
 			}
 		}},
 	}

@@ -41,13 +41,13 @@ type attempt[Token any] struct {
 
 func (a *attempt[Token]) getSize() int { return a.operation.Append.Size() + attemptOverheadBytes }
 
-func (a *attempt[Token]) addCopy() CopyID {
+func (a *attempt[Token]) addCopy() TransmissionID {
 	if a.isLatestUnanswered {
 		a.earlierUnanswered = append(a.earlierUnanswered, a.copyCount)
 	}
 	a.copyCount++
 	a.isLatestUnanswered = true
-	return CopyID{Attempt: a.id, Number: a.copyCount}
+	return TransmissionID{Attempt: a.id, Number: a.copyCount}
 }
 
 // isHedged reports whether the relay is still responsible for an attempt that has a direct copy too.

@@ -5,7 +5,7 @@
 // operations, messages and time, and performs its Effects.
 //
 // Connections may lose, delay and reorder any message, and duplicate replies and announcements. A
-// voter must execute each CopyID at most once, which TCP ensures: a refusal speaks for one
+// voter must execute each TransmissionID at most once, which TCP ensures: a refusal speaks for one
 // execution, so it would be false if the network delivered the same copy again.
 package forward
 
@@ -28,7 +28,7 @@ type Config struct {
 	MaxPendingBytes int
 	// ClientWindowBytes is admission.Queue.SenderWindowBytes.
 	ClientWindowBytes int
-	// Seed must differ in every process. It keeps CopyIDs distinct across restarts, and spreads
+	// Seed must differ in every process. It keeps TransmissionIDs distinct across restarts, and spreads
 	// indirect routes over the voters.
 	Seed uint64
 	// ReceiptKey authenticates the outcomes that a relay passes on. The driver sends it to each voter.
@@ -62,7 +62,7 @@ type Forwarder[Token any] struct {
 	// routeLatency is fitted to the successful replies of voters.
 	routeLatency  phi.Model
 	lastAttemptID uint64
-	commit        event.Tip
+	commit        event.LogPosition
 	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
 	endOffset     event.Offset
 	isClosed      bool
@@ -198,7 +198,7 @@ func (f *Forwarder[Token]) GetLeadership() service.Leadership {
 // GetEndOffset returns the highest end of the committed log that any message has proven.
 func (f *Forwarder[Token]) GetEndOffset() event.Offset { return f.endOffset }
 
-func (f *Forwarder[Token]) observeCommit(commit event.Tip) {
+func (f *Forwarder[Token]) observeCommit(commit event.LogPosition) {
 	if commit.Index > f.commit.Index {
 		f.commit, f.endOffset = commit, max(f.endOffset, commit.EndOffset)
 	}

@@ -40,7 +40,7 @@ type Outcome struct {
 	// Receipt answers KindAppend and KindFindRequest.
 	Receipt event.Receipt
 	// Commit answers KindConfirmCommit.
-	Commit event.Tip
+	Commit event.LogPosition
 	// Document answers KindState.
 	Document string
 	// Problem is nil on success.
@@ -66,8 +66,8 @@ type Announcement struct {
 	IsLeaderSilent bool
 }
 
-// CopyID identifies one transmission of an operation.
-type CopyID struct {
+// TransmissionID identifies one transmission of an operation.
+type TransmissionID struct {
 	// Attempt identifies the call of Forwarder.Submit.
 	Attempt uint64
 	// Number counts that attempt's copies from 1.
@@ -76,7 +76,7 @@ type CopyID struct {
 
 // Request is one copy of an operation.
 type Request struct {
-	ID CopyID
+	ID TransmissionID
 	Operation
 	// Timeout is the time that the receiver has to answer, counted from the arrival.
 	Timeout time.Duration
@@ -86,7 +86,7 @@ type Request struct {
 
 // Reply answers the Request with the same ID.
 type Reply struct {
-	ID CopyID
+	ID TransmissionID
 	Outcome
 	// IsMarked is the result of admission.Marker.ObserveReply.
 	IsMarked bool

@@ -13,7 +13,7 @@ func (f *Forwarder[Token]) IsRefusing(now clock.Instant) bool {
 
 // RefuseUnsentCopy ends the attempt of a copy from Effects that the driver could not encode for its
 // peer. The result is refusal, unless another copy may commit.
-func (f *Forwarder[Token]) RefuseUnsentCopy(now clock.Instant, id CopyID, refusal *problem.Error) {
+func (f *Forwarder[Token]) RefuseUnsentCopy(now clock.Instant, id TransmissionID, refusal *problem.Error) {
 	if a := f.pending.byID[id.Attempt]; a != nil && a.markAnswered(id.Number) {
 		f.abandonAttempt(a, refusal)
 		f.dispatchAppends(now)

@@ -112,7 +112,7 @@ func TestRelayAnswersOnlyItsOwnCopies(t *testing.T) {
 	h.Submit(h.now, bulk, h.now.Add(time.Second), "bulk")
 	h.collectEffects()
 	for _, send := range append(sends, h.requireSends("a", "", "bulk")...) {
-		forged := Outcome{Receipt: event.Receipt{Offset: 99}, Commit: event.Tip{Index: 9, EndOffset: 99}}
+		forged := Outcome{Receipt: event.Receipt{Offset: 99}, Commit: event.LogPosition{Index: 9, EndOffset: 99}}
 		h.answerAsRelay(send.Request, forged)
 	}
 	h.collectEffects()

@@ -26,7 +26,7 @@ func TestReversedChainIsOrderedInOneBatch(t *testing.T) {
 	h.requireLog()
 	h.finishLookups()
 	h.requireLog("x", "y", "z")
-	if batchCount := h.getLogTip().Index - h.committed.Index; batchCount != 1 {
+	if batchCount := h.getLogLogPosition().Index - h.committed.Index; batchCount != 1 {
 		t.Fatalf("the chain took %d batches, expected 1", batchCount)
 	}
 }

@@ -12,7 +12,7 @@ func TestProbesOfBacklogStayValidWithinMaxBacklogIDs(t *testing.T) {
 	const probeOffset, deadline = 1, clock.Instant(1e12)
 	limits := GetDefaultLimits()
 	limits.CachedIDs, limits.MaxBacklogIDs = 0, 10
-	s := New(limits, event.Tip{Term: 1, Index: 1, EndOffset: probeOffset})
+	s := New(limits, event.LogPosition{Term: 1, Index: 1, EndOffset: probeOffset})
 	s.SetIndexedOffset(probeOffset)
 	var receipt event.Receipt
 	commitRequest := func(number int) (needsLookup bool) {
@@ -21,7 +21,7 @@ func TestProbesOfBacklogStayValidWithinMaxBacklogIDs(t *testing.T) {
 			Callback: func(actual event.Receipt, _ error) { receipt = actual },
 		})
 		s.NextBatch(0, 0)
-		s.Commit(event.Tip{Index: s.lastIndex})
+		s.Commit(event.LogPosition{Index: s.lastIndex})
 		s.SetIndexedOffset(s.endOffset)
 		s.TakeReplies().Deliver()
 		_, _, needsLookup = s.NextLookup()

@@ -7,7 +7,7 @@ import (
 )
 
 // NextBatch answers expired attempts, and returns the next batch to encode and propose, or nil.
-func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *event.Draft {
+func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *event.UnencodedBatch {
 	s.expireAttempts(now)
 	s.routeReleasedAttempts()
 	defer s.evictHeldAttempts(now)
@@ -18,7 +18,7 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 	if len(states) == 0 {
 		return nil
 	}
-	draft := &event.Draft{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, Appends: s.batchAppends}
+	draft := &event.UnencodedBatch{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, Appends: s.batchAppends}
 	s.batchAppends = nil
 	s.lastIndex++
 	s.window.add(states, batchBytes)

@@ -115,7 +115,7 @@ func TestRandomSchedulesKeepChainOrder(t *testing.T) {
 		actions = append(actions, slices.Repeat([]func(*rapid.T){sendCopy, r.advanceLookup, r.advanceLookup, func(*rapid.T) { r.indexCommitted() }}, 8)...)
 		for range 600 {
 			actions[uniform.IntN(len(actions))](t)
-			r.requireLog(expected[:r.getLogTip().EndOffset-1]...)
+			r.requireLog(expected[:r.getLogLogPosition().EndOffset-1]...)
 		}
 		r.advanceTime(testTimeout)
 		r.delayed, r.submitted = nil, nil

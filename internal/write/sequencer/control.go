@@ -39,7 +39,7 @@ func (q *ControlQueue) RequestFeatureLevel(term event.Term, level wire.FeatureLe
 // NextControlBatch is NextBatch for the records of queue. Only one such batch is uncommitted at a
 // time, so state writes cannot starve appends. Only AdmissionPaused stops them: the
 // record of an archived segment is what permits its deletion.
-func (s *Sequencer) NextControlBatch(queue *ControlQueue, timestamp event.Timestamp) *event.Draft {
+func (s *Sequencer) NextControlBatch(queue *ControlQueue, timestamp event.Timestamp) *event.UnencodedBatch {
 	if queue.featureTerm != s.term {
 		queue.featureLevel = 0
 	}
@@ -47,7 +47,7 @@ func (s *Sequencer) NextControlBatch(queue *ControlQueue, timestamp event.Timest
 	if len(queue.records) == 0 && queue.featureLevel == 0 || isInflight || s.admission == AdmissionPaused || s.hasSteppedDown {
 		return nil
 	}
-	draft := &event.Draft{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, FeatureLevel: queue.featureLevel, ControlRecords: queue.records}
+	draft := &event.UnencodedBatch{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, FeatureLevel: queue.featureLevel, ControlRecords: queue.records}
 	s.lastIndex++
 	s.window.add(nil, queue.byteCount)
 	*queue = ControlQueue{lastTerm: s.term, lastIndex: s.lastIndex}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestControlBatchesIgnoreFullStorageAndAreNotPipelined(t *testing.T) {
-	leader, queue := New(GetDefaultLimits(), event.Tip{Index: 1, Term: 1}), &ControlQueue{}
+	leader, queue := New(GetDefaultLimits(), event.LogPosition{Index: 1, Term: 1}), &ControlQueue{}
 	addAndExpect := func(expectedCount int) {
 		t.Helper()
 		err, recordCount := queue.Add(event.ControlRecord{}), 0
@@ -25,7 +25,7 @@ func TestControlBatchesIgnoreFullStorageAndAreNotPipelined(t *testing.T) {
 	leader.SetAdmission(AdmissionStorageFull)
 	addAndExpect(2)
 	addAndExpect(0)
-	leader.Commit(event.Tip{Index: 2, Term: 1})
+	leader.Commit(event.LogPosition{Index: 2, Term: 1})
 	addAndExpect(2)
 	oversized := event.ControlRecord{StateWrite: event.StateWrite{Value: make([]byte, maxQueuedControlBytes)}}
 	if err := queue.Add(oversized); !errors.Is(err, problem.Overloaded) {

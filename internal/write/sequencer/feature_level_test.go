@@ -8,7 +8,7 @@ import (
 )
 
 func TestFeatureLevelIsProposedOnlyInTheTermOfItsRequest(t *testing.T) {
-	leader, queue := New(GetDefaultLimits(), event.Tip{Index: 1, Term: 2}), &ControlQueue{}
+	leader, queue := New(GetDefaultLimits(), event.LogPosition{Index: 1, Term: 2}), &ControlQueue{}
 	queue.RequestFeatureLevel(1, wire.FeatureLevel2)
 	if draft := leader.NextControlBatch(queue, 0); draft != nil {
 		t.Fatalf("a request of an earlier term gave the batch %+v, expected none", draft)

@@ -32,7 +32,7 @@ type harness struct {
 	t             failureReporter
 	now           clock.Instant
 	batches       []event.Batch
-	committed     event.Tip
+	committed     event.LogPosition
 	indexedOffset event.Offset
 	// openLookups have been taken from the Sequencer and not completed.
 	openLookups []string
@@ -48,17 +48,19 @@ func newAppend(requestID, after, data string) event.Append {
 
 // newHarness starts with an indexed log that has request ID "old" at offset 0.
 func newHarness(t failureReporter, limits Limits) *harness {
-	first := event.BuildBatch(event.Tip{}, 1, 0, 0, []event.Append{newAppend("old", "", "old")})
+	first := event.BuildBatch(event.LogPosition{}, 1, 0, 0, []event.Append{newAppend("old", "", "old")})
 	h := &harness{t: t, batches: []event.Batch{first}, indexedOffset: 1}
 	h.startTerm(limits)
 	return h
 }
 
-func (h *harness) getLogTip() event.Tip { return h.batches[len(h.batches)-1].Tip() }
+func (h *harness) getLogLogPosition() event.LogPosition {
+	return h.batches[len(h.batches)-1].LogPosition()
+}
 
 func (h *harness) startTerm(limits Limits) {
-	h.batches = append(h.batches, event.BuildBatch(h.getLogTip(), h.getLogTip().Term+1, 0, 0, nil))
-	h.committed, h.openLookups = h.getLogTip(), nil
+	h.batches = append(h.batches, event.BuildBatch(h.getLogLogPosition(), h.getLogLogPosition().Term+1, 0, 0, nil))
+	h.committed, h.openLookups = h.getLogLogPosition(), nil
 	h.Sequencer = New(limits, h.committed)
 }
 
@@ -107,9 +109,9 @@ func (h *harness) submitAppend(requestID, after string) *call {
 func (h *harness) drainOutputs() {
 	h.SetIndexedOffset(h.indexedOffset)
 	for draft := h.NextBatch(h.now, 0); draft != nil; draft = h.NextBatch(h.now, 0) {
-		batch := draft.Encode(event.CodecNone).AttachTo(h.getLogTip())
+		batch := draft.Encode(event.CodecNone).AttachTo(h.getLogLogPosition())
 		if batch.Index() != h.lastIndex || batch.EndOffset() != h.endOffset || batch.Term() != h.committed.Term || batch.CommitIndex() != h.committed.Index {
-			h.t.Fatalf("batch %+v does not extend %+v with commit index %d", batch.Tip(), h.getLogTip(), h.committed.Index)
+			h.t.Fatalf("batch %+v does not extend %+v with commit index %d", batch.LogPosition(), h.getLogLogPosition(), h.committed.Index)
 		}
 		h.batches = append(h.batches, batch)
 	}
@@ -136,15 +138,15 @@ func (h *harness) finishLookups() {
 	}
 }
 
-func (h *harness) commitThrough(tip event.Tip) {
-	h.committed = tip
-	h.Commit(tip)
+func (h *harness) commitThrough(logPosition event.LogPosition) {
+	h.committed = logPosition
+	h.Commit(logPosition)
 	h.drainOutputs()
 }
 
 func (h *harness) commitAll() {
-	for h.committed != h.getLogTip() {
-		h.commitThrough(h.getLogTip())
+	for h.committed != h.getLogLogPosition() {
+		h.commitThrough(h.getLogLogPosition())
 	}
 }
 

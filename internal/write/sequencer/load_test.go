@@ -58,16 +58,16 @@ type loadResult struct {
 
 func simulateLoad(scenario loadScenario) (result loadResult) {
 	type scheduledCommit struct {
-		instant clock.Instant
-		tip     event.Tip
+		instant     clock.Instant
+		logPosition event.LogPosition
 	}
 	var commits []scheduledCommit
 	var now, nextArrival, busyUntil clock.Instant
-	random, s := rand.New(rand.NewPCG(1, 2)), New(scenario.limits, event.Tip{Index: 1, Term: 1})
+	random, s := rand.New(rand.NewPCG(1, 2)), New(scenario.limits, event.LogPosition{Index: 1, Term: 1})
 	for number := 0; now.Sub(0) < scenario.duration; number++ {
 		if len(commits) > 0 && commits[0].instant <= nextArrival {
-			s.Commit(commits[0].tip)
-			s.SetIndexedOffset(commits[0].tip.EndOffset)
+			s.Commit(commits[0].logPosition)
+			s.SetIndexedOffset(commits[0].logPosition.EndOffset)
 			now, commits = commits[0].instant, commits[1:]
 		} else {
 			now, nextArrival = nextArrival, nextArrival.Add(time.Duration(random.ExpFloat64()*1e9/scenario.appendsPerSecond))
@@ -87,7 +87,7 @@ func simulateLoad(scenario loadScenario) (result loadResult) {
 		}
 		for batch := s.NextBatch(now, 0); batch != nil; batch = s.NextBatch(now, 0) {
 			busyUntil = max(busyUntil, now).Add(time.Duration(len(batch.Appends)) * scenario.appendCost)
-			commits = append(commits, scheduledCommit{instant: busyUntil.Add(scenario.commitLatency), tip: event.Tip{Index: s.lastIndex, EndOffset: s.endOffset}})
+			commits = append(commits, scheduledCommit{instant: busyUntil.Add(scenario.commitLatency), logPosition: event.LogPosition{Index: s.lastIndex, EndOffset: s.endOffset}})
 			result.batchCount++
 		}
 		s.TakeReplies().Deliver()

@@ -108,7 +108,7 @@ func (r *randomSchedule) injectFault(t *rapid.T) {
 func (r *randomSchedule) finishAllWork(t *rapid.T) {
 	clear(r.lookupResults)
 	r.changeAdmission(AdmissionOpen)
-	for len(r.openLookups) > 0 || r.indexedOffset != r.getLogTip().EndOffset {
+	for len(r.openLookups) > 0 || r.indexedOffset != r.getLogLogPosition().EndOffset {
 		r.commitAll()
 		r.indexCommitted()
 		r.finishLookups()
@@ -167,7 +167,7 @@ func TestRandomSchedulesStoreEachRequestIDOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := &randomSchedule{harness: newHarness(t, drawLimits(t)), lookupResults: make(map[string]dedup.Result)}
 		commitBatches := func(t *rapid.T) {
-			r.commitThrough(rapid.SampledFrom(r.batches[r.committed.Index-1:]).Draw(t, "batch").Tip())
+			r.commitThrough(rapid.SampledFrom(r.batches[r.committed.Index-1:]).Draw(t, "batch").LogPosition())
 		}
 		indexBatches := func(*rapid.T) { r.indexCommitted() }
 		// Each schedule has its own weights, so that some leave the index behind for a long time.

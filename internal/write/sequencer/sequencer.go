@@ -70,15 +70,15 @@ type Sequencer struct {
 	batchAppends []event.Append
 }
 
-// New returns the sequencer of the leader of tip.Term. tip must be committed and end the log.
-func New(limits Limits, tip event.Tip) *Sequencer {
+// New returns the sequencer of the leader of log position.Term. log position must be committed and end the log.
+func New(limits Limits, logPosition event.LogPosition) *Sequencer {
 	return &Sequencer{
 		limits:      limits,
-		term:        tip.Term,
-		lastIndex:   tip.Index,
-		endOffset:   tip.EndOffset,
-		commitIndex: tip.Index,
-		ids:         idTable{states: newIDMap(), committed: newCommittedIDs(), firstOffset: tip.EndOffset},
+		term:        logPosition.Term,
+		lastIndex:   logPosition.Index,
+		endOffset:   logPosition.EndOffset,
+		commitIndex: logPosition.Index,
+		ids:         idTable{states: newIDMap(), committed: newCommittedIDs(), firstOffset: logPosition.EndOffset},
 		nextExpiry:  clock.Never,
 	}
 }
@@ -186,9 +186,9 @@ func (s *Sequencer) IsWaitingForIndex() bool {
 	return !s.ids.isLogCovered() || s.ids.committed.getCount()-s.limits.CachedIDs >= s.limits.MaxUnindexedIDs
 }
 
-// Commit acknowledges the appends of all batches through tip.
-func (s *Sequencer) Commit(tip event.Tip) {
-	for ; s.commitIndex < tip.Index && !s.hasSteppedDown; s.commitIndex++ {
+// Commit acknowledges the appends of all batches through log position.
+func (s *Sequencer) Commit(logPosition event.LogPosition) {
+	for ; s.commitIndex < logPosition.Index && !s.hasSteppedDown; s.commitIndex++ {
 		states := s.window.removeOldest()
 		s.replies = slices.Grow(s.replies, len(states))
 		for _, state := range states {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestTrimmedTablesFindEveryRemainingID(t *testing.T) {
-	s := New(GetDefaultLimits(), event.Tip{})
+	s := New(GetDefaultLimits(), event.LogPosition{})
 	ids, endOffset := &s.ids, event.Offset(0)
 	var states []*idState
 	for _, remainingCount := range []int{1000, 0, 1, 1024, 1023} {

@@ -105,8 +105,8 @@ func (c *Client) GetStatedVoters() service.VoterSet {
 }
 
 // SetOrigin tells a client that has not found a leader yet where its cluster is: the addresses of
-// some voters, and a tip that the cluster committed, which may be zero.
-func (c *Client) SetOrigin(voters []service.Endpoint, commit event.Tip) {
+// some voters, and a log position that the cluster committed, which may be zero.
+func (c *Client) SetOrigin(voters []service.Endpoint, commit event.LogPosition) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.stated.term == 0 && !c.stated.isFromReplica {
@@ -183,7 +183,7 @@ func (c *Client) ListVoters() []service.Endpoint {
 }
 
 // GetOrigin returns the leader that this member follows, or nil.
-func (c *Client) GetOrigin() *service.Origin {
+func (c *Client) GetOrigin() *service.LeaderIdentity {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	leadership := c.forwarder.GetLeadership()
@@ -191,7 +191,7 @@ func (c *Client) GetOrigin() *service.Origin {
 	if peer.getAddress() == "" {
 		return nil
 	}
-	return &service.Origin{Leader: service.Endpoint{Name: peer.name, Address: peer.address}, Commit: leadership.Commit}
+	return &service.LeaderIdentity{Leader: service.Endpoint{Name: peer.name, Address: peer.address}, Commit: leadership.Commit}
 }
 
 // recordAddressesLocked takes the addresses of the newest leader, or of the first voter that reports it.

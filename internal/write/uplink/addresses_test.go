@@ -83,7 +83,7 @@ func TestVoterIgnoresLeaderOfCopyAtAPeersAddress(t *testing.T) {
 	config := cluster.newClient("b").config
 	config.IsVoter = true
 	voter := NewClient(config)
-	voter.SetOrigin(append(duplicate.listVoters()[:1], cluster.listVoters()[1:]...), event.Tip{})
+	voter.SetOrigin(append(duplicate.listVoters()[:1], cluster.listVoters()[1:]...), event.LogPosition{})
 	_ = config.Dialer.Identity.AdoptClusterID(testClusterID)
 	payload := wire.Encoder{}
 	received := announcement{clusterID: testClusterID, featureLevel: wire.FeatureLevel2, voterAddresses: encodeVoterAddresses(duplicate.listVoters())}

@@ -21,19 +21,19 @@ func isOtherHistory(err error) bool {
 
 // CommittedLog is a member's own view of the committed log.
 type CommittedLog interface {
-	Tip() event.Tip
-	// AwaitTip waits until index is committed, and returns the tip that ends there.
-	AwaitTip(ctx context.Context, index event.Index) (event.Tip, error)
+	LogPosition() event.LogPosition
+	// AwaitLogPosition waits until index is committed, and returns the log position that ends there.
+	AwaitLogPosition(ctx context.Context, index event.Index) (event.LogPosition, error)
 }
 
 // voterAdmission withholds the announcements of one connection until the voter has shown that it holds
-// the anchor, the highest tip that this member knows its cluster to have committed. A copy of the
+// the anchor, the highest log position that this member knows its cluster to have committed. A copy of the
 // cluster has the same ID and names, and its leader would capture every member with one higher term.
 // The proof is made when the connection opens, so a failover does not wait for it.
 type voterAdmission struct {
 	isAdmitted bool
 	// requested is the anchor whose index the voter was asked for, or zero.
-	requested event.Tip
+	requested event.LogPosition
 	// latest is the voter's last announcement.
 	latest announcement
 	// comparison replaces the anchor if the voter cannot read that batch.
@@ -41,13 +41,13 @@ type voterAdmission struct {
 }
 
 // getAnchorLocked ignores announcements on a voter, whose own replica knows better.
-func (c *Client) getAnchorLocked() event.Tip {
-	var anchor event.Tip
+func (c *Client) getAnchorLocked() event.LogPosition {
+	var anchor event.LogPosition
 	if c.log != nil {
-		anchor = c.log.Tip()
+		anchor = c.log.LogPosition()
 	}
 	if !c.config.IsVoter {
-		for _, known := range []event.Tip{c.seedCommit, c.forwarder.GetLeadership().Commit} {
+		for _, known := range []event.LogPosition{c.seedCommit, c.forwarder.GetLeadership().Commit} {
 			if known.Index > anchor.Index {
 				anchor = known
 			}
@@ -67,7 +67,7 @@ func (c *Client) admitAnnouncementLocked(peer *voterPeer, received announcement)
 	// A voter on a fork's directory may hold the anchor too, and may name the real leader. If its commit
 	// became the next anchor, this member would reject every voter of its own cluster.
 	if received.Leader != peer.name {
-		received.Commit = event.Tip{}
+		received.Commit = event.LogPosition{}
 	}
 	c.config.Dialer.Identity.RaiseFeatureLevel(received.featureLevel)
 	return received, nil
@@ -84,7 +84,7 @@ func (c *Client) examineVoterLocked(peer *voterPeer) error {
 			errForeignHistory, view.Term, view.Commit.Index, anchor.Index, anchor.Term)
 	case anchor.Index > 0 && state.requested.Index == 0:
 		state.requested = anchor
-		peer.requestTip(anchor)
+		peer.requestLogPosition(anchor)
 	}
 	return nil
 }
@@ -99,8 +99,8 @@ func (c *Client) admitVoterLocked(peer *voterPeer) {
 	peer.conn.FlushAsync()
 }
 
-// checkTipReplyLocked admits the voter if stated is the anchor that it was asked for.
-func (c *Client) checkTipReplyLocked(peer *voterPeer, stated event.Tip) error {
+// checkLogPositionReplyLocked admits the voter if stated is the anchor that it was asked for.
+func (c *Client) checkLogPositionReplyLocked(peer *voterPeer, stated event.LogPosition) error {
 	if stated != peer.admission.requested && slices.Contains(peer.admission.comparison.retriedAnchors, stated) {
 		return nil // A newer anchor has replaced that one.
 	}
@@ -130,23 +130,23 @@ func (c *Client) ListWarnings() (warnings []string) {
 	return warnings
 }
 
-// answerTipRequest replies once this voter has committed the requested index, which may be never.
-func (s *Server) answerTipRequest(conn *transport.Conn, requested event.Tip, hasTimeout bool) {
+// answerLogPositionRequest replies once this voter has committed the requested index, which may be never.
+func (s *Server) answerLogPositionRequest(conn *transport.Conn, requested event.LogPosition, hasTimeout bool) {
 	ctx, log := conn.Context(), s.config.Client.log
-	if hasTimeout && conn.Version() >= wire.Version3 && log.Tip().Index >= requested.Index {
+	if hasTimeout && conn.Version() >= wire.Version3 && log.LogPosition().Index >= requested.Index {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, tipReadTimeout)
+		ctx, cancel = context.WithTimeout(ctx, logPositionReadTimeout)
 		defer cancel()
 	}
-	kind := kindTipReply
-	stated, err := log.AwaitTip(ctx, requested.Index)
+	kind := kindLogPositionReply
+	stated, err := log.AwaitLogPosition(ctx, requested.Index)
 	if hasTimeout && errors.Is(err, context.DeadlineExceeded) && conn.Version() >= wire.Version3 {
-		kind, stated = kindTipUnreadable, requested
+		kind, stated = kindLogPositionUnreadable, requested
 	} else if err != nil {
 		return
 	}
 	// The member acts on the announcement that it has withheld, so that one must be current.
 	s.sendAnnouncement(conn)
-	queueMessage(conn, kind, encodeTip, stated)
+	queueMessage(conn, kind, encodeLogPosition, stated)
 	conn.FlushAsync()
 }

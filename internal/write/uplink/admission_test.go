@@ -11,7 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-func (c *testCluster) setCommit(commit event.Tip) {
+func (c *testCluster) setCommit(commit event.LogPosition) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.leadership.Commit = commit
@@ -21,7 +21,7 @@ func TestLeaderOfForkWithHigherTermIsNotUsed(t *testing.T) {
 	for name, forkIndex := range map[string]event.Index{"shorter": 1, "longer": 100} {
 		t.Run(name, func(t *testing.T) {
 			cluster, fork := newTestCluster(t), newTestCluster(t)
-			fork.setCommit(event.Tip{Index: forkIndex, EndOffset: event.Offset(forkIndex), Checksum: 7})
+			fork.setCommit(event.LogPosition{Index: forkIndex, EndOffset: event.Offset(forkIndex), Checksum: 7})
 			fork.checksum.Store(7)
 			fork.electLeader("c")
 			cluster.statedVoters.Store(new([]service.Endpoint))
@@ -203,14 +203,14 @@ func TestOnlyALeadersOwnCommitBecomesTheAnchor(t *testing.T) {
 func requireCommitIgnored(t *testing.T, leader string) {
 	cluster := newTestCluster(t)
 	gateway := cluster.startGateway(t.Context())
-	forkCommit := event.Tip{Index: 100, EndOffset: 100, Checksum: 7}
+	forkCommit := event.LogPosition{Index: 100, EndOffset: 100, Checksum: 7}
 	cluster.mutex.Lock()
 	cluster.leadership = service.Leadership{Term: cluster.leadership.Term + 1, Leader: leader, HasQuorum: leader != "", Commit: forkCommit}
 	cluster.mutex.Unlock()
 	for _, voter := range cluster.voters {
 		voter.server.Announce()
 	}
-	var anchor event.Tip
+	var anchor event.LogPosition
 	waitUntil(t, "the gateway has received the fork's commit", func() bool {
 		gateway.mutex.Lock()
 		defer gateway.mutex.Unlock()
@@ -243,7 +243,7 @@ func TestFirstLeaderMustHaveTheVotersOfTheSeeds(t *testing.T) {
 		voter.isGatewayBlocked.Store(true)
 	}
 	gateway := cluster.newClient("gateway")
-	gateway.SetOrigin(voters, event.Tip{})
+	gateway.SetOrigin(voters, event.LogPosition{})
 	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
 	waitUntil(t, "the gateway rejects the copy", func() bool {
 		if origin := gateway.GetOrigin(); origin != nil {

@@ -54,14 +54,14 @@ type Client struct {
 	peers     map[string]*voterPeer
 	stated    statedAddresses
 	// seedCommit is the argument of SetOrigin.
-	seedCommit event.Tip
+	seedCommit event.LogPosition
 	// leaderSeenAt is about when a leader was last known, or the start.
 	leaderSeenAt clock.Instant
 	relay        relayPeer
 	pacer        flushPacer
-	verdict      slowgateway.Verdict
+	verdict      slowgateway.HealthStatus
 	// unsupportedCopies is empty outside applyInput.
-	unsupportedCopies []forward.CopyID
+	unsupportedCopies []forward.TransmissionID
 	// slowEvidence is the last argument of ReportSlowness.
 	slowEvidence string
 	// timer fires at timerDeadline, which is never after the deadline of forwarder or pacer. It is nil until Run.

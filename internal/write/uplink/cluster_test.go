@@ -59,7 +59,7 @@ type testVoter struct {
 	// pause blocks every call into the voter while it is locked.
 	pause                        sync.RWMutex
 	copyCount, confirmationCount atomic.Int64
-	// confirmationGate, while locked, delays confirmations that have already read the commit tip.
+	// confirmationGate, while locked, delays confirmations that have already read the commit log position.
 	confirmationGate sync.RWMutex
 	// gatewayConn is the latest connection from the member called gateway.
 	gatewayConn      atomic.Pointer[transport.Conn]
@@ -138,7 +138,7 @@ func (c *testCluster) newClient(name string, gateways ...service.Endpoint) *Clie
 		Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger, ListVoters: c.listVoters,
 		ListGateways: func() []service.Endpoint { return gateways }, RelayMode: RelayAlways,
 	})
-	client.SetOrigin(c.listVoters(), event.Tip{})
+	client.SetOrigin(c.listVoters(), event.LogPosition{})
 	return client
 }
 
@@ -222,24 +222,24 @@ func (v *testVoter) ListVoters() []service.Endpoint {
 	return *cmp.Or(v.cluster.statedVoters.Load(), new(v.cluster.listVoters()))
 }
 
-// Tip implements CommittedLog. The anchor of a test voter's own client comes from announcements.
-func (v *testVoter) Tip() event.Tip {
-	return event.Tip{Index: event.Index(v.cluster.unreadableIndex.Load())}
+// LogPosition implements CommittedLog. The anchor of a test voter's own client comes from announcements.
+func (v *testVoter) LogPosition() event.LogPosition {
+	return event.LogPosition{Index: event.Index(v.cluster.unreadableIndex.Load())}
 }
 
-// AwaitTip implements CommittedLog. Each batch of the test log has one event.
-func (v *testVoter) AwaitTip(ctx context.Context, index event.Index) (event.Tip, error) {
+// AwaitLogPosition implements CommittedLog. Each batch of the test log has one event.
+func (v *testVoter) AwaitLogPosition(ctx context.Context, index event.Index) (event.LogPosition, error) {
 	if uint64(index) <= v.cluster.unreadableIndex.Load() {
 		select {
 		case <-ctx.Done():
-			return event.Tip{}, ctx.Err()
+			return event.LogPosition{}, ctx.Err()
 		case <-v.cluster.archiveReturned:
 		}
 	}
 	if fork := v.fork.Load(); fork != nil {
-		return event.Tip{Index: index, EndOffset: event.Offset(index), Checksum: fork.Commit.Checksum}, nil
+		return event.LogPosition{Index: index, EndOffset: event.Offset(index), Checksum: fork.Commit.Checksum}, nil
 	}
-	return event.Tip{Index: index, EndOffset: event.Offset(index), Checksum: event.Checksum(v.cluster.checksum.Load())}, nil
+	return event.LogPosition{Index: index, EndOffset: event.Offset(index), Checksum: event.Checksum(v.cluster.checksum.Load())}, nil
 }
 
 func (v *testVoter) AppendInChain(request event.Append, _ chain.Position, deadline time.Time, callback service.AppendCallback) {
@@ -271,7 +271,7 @@ func (v *testVoter) FindRequest(_ context.Context, requestID string) (event.Rece
 	return event.Receipt{}, problem.NotFound
 }
 
-func (v *testVoter) ConfirmCommit(context.Context) (event.Tip, error) {
+func (v *testVoter) ConfirmCommit(context.Context) (event.LogPosition, error) {
 	commit := v.getLeadership().Commit
 	v.confirmationCount.Add(1)
 	v.confirmationGate.RLock()

@@ -18,22 +18,22 @@ import (
 // The frames of transport.ChannelUplink, whose handshake has the version:
 //
 //	to the voter    receipt key   32 bytes (once the voter is admitted)
-//	                tip request   tip (from wire version 2; see voterAdmission)
+//	                log position request   log position (from wire version 2; see voterAdmission)
 //	                probe request (empty; from a gateway, from wire version 2; see package slowgateway)
-//	                tip retry     (a tip request after "tip unreadable", which gets only a tip reply; from wire version 3)
+//	                log position retry     (a log position request after "log position unreadable", which gets only a log position reply; from wire version 3)
 //	                echo          the probe's time u64
 //	                ping          (empty; answered by an announcement)
 //	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
-//	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
+//	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit log position |
 //	                              busy bool | leader silent bool | commit stalled bool |
 //	                              from wire version 2: feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool |
 //	                              from wire version 3, and only from a verified voter: incarnation nonce u64
 //	                probe         time u64 | round trip ns uvarint | peers' round trip ns uvarint | slow bool
-//	                tip reply     the voter's tip at the requested index
-//	                tip unreadable the requested tip, whose batch the voter cannot read (from wire version 3)
+//	                log position reply     the voter's log position at the requested index
+//	                log position unreadable the requested log position, whose batch the voter cannot read (from wire version 3)
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
-//	                              receipt, commit tip, problem or document bytes
+//	                              receipt, commit log position, problem or document bytes
 //	                marked reply  (the same, from a congested leader; see admission.Marker)
 //
 // The argument is an origin, an append and an optional chain.Position for forward.KindAppend, request ID bytes
@@ -48,13 +48,13 @@ const (
 	kindUrgentPing
 	kindMarkedReply
 	kindReceiptKey
-	kindTipRequest
-	kindTipReply
+	kindLogPositionRequest
+	kindLogPositionReply
 	kindProbeRequest
 	kindProbe
 	kindEcho
-	kindTipUnreadable
-	kindTipRetry
+	kindLogPositionUnreadable
+	kindLogPositionRetry
 )
 
 // operationHasWriter is a flag on forward.KindAppend from wire version 2. Writer bytes then precede the argument.
@@ -107,7 +107,7 @@ func decodeAnnouncement(payload []byte) (announcement, error) {
 		Term:      event.Term(decoder.ReadUvarint()),
 		Leader:    decoder.ReadString(),
 		HasQuorum: decoder.ReadBool(),
-		Commit:    event.DecodeTip(decoder),
+		Commit:    event.DecodeLogPosition(decoder),
 	}
 	decoded.IsBusy, decoded.IsLeaderSilent, decoded.IsCommitStalled = decoder.ReadBool(), decoder.ReadBool(), decoder.ReadBool()
 	if decoder.Len() > 0 {
@@ -124,21 +124,23 @@ func decodeAnnouncement(payload []byte) (announcement, error) {
 	return decoded, decoder.Finish()
 }
 
-func encodeTip(encoder *wire.Encoder, tip event.Tip) { tip.Encode(encoder) }
-
-func decodeTip(payload []byte) (event.Tip, error) {
-	decoder := wire.NewDecoder(payload)
-	tip := event.DecodeTip(decoder)
-	return tip, decoder.Finish()
+func encodeLogPosition(encoder *wire.Encoder, logPosition event.LogPosition) {
+	logPosition.Encode(encoder)
 }
 
-func encodeCopyID(encoder *wire.Encoder, id forward.CopyID) {
+func decodeLogPosition(payload []byte) (event.LogPosition, error) {
+	decoder := wire.NewDecoder(payload)
+	logPosition := event.DecodeLogPosition(decoder)
+	return logPosition, decoder.Finish()
+}
+
+func encodeTransmissionID(encoder *wire.Encoder, id forward.TransmissionID) {
 	encoder.PutUint64(id.Attempt)
 	encoder.PutUint32(id.Number)
 }
 
-func decodeCopyID(decoder *wire.Decoder) forward.CopyID {
-	return forward.CopyID{Attempt: decoder.ReadUint64(), Number: decoder.ReadUint32()}
+func decodeTransmissionID(decoder *wire.Decoder) forward.TransmissionID {
+	return forward.TransmissionID{Attempt: decoder.ReadUint64(), Number: decoder.ReadUint32()}
 }
 
 func encodeOrigin(encoder *wire.Encoder, origin forward.Origin) {
@@ -155,7 +157,7 @@ func decodeOrigin(decoder *wire.Decoder) (origin forward.Origin) {
 }
 
 func encodeRequest(encoder *wire.Encoder, request forward.Request) {
-	encodeCopyID(encoder, request.ID)
+	encodeTransmissionID(encoder, request.ID)
 	encoder.PutUvarint(uint64(request.Timeout))
 	encoder.PutBool(request.IsIndirect)
 	if writer := request.Append.Writer; writer == "" {
@@ -181,7 +183,7 @@ func encodeRequest(encoder *wire.Encoder, request forward.Request) {
 
 func decodeRequest(payload []byte) (request forward.Request, err error) {
 	decoder := wire.NewDecoder(payload)
-	request.ID = decodeCopyID(decoder)
+	request.ID = decodeTransmissionID(decoder)
 	request.Timeout = time.Duration(min(decoder.ReadUvarint(), uint64(maxTimeout)))
 	request.IsIndirect = decoder.ReadBool()
 	operation, writer := decodeOperation(decoder)
@@ -234,7 +236,7 @@ func decodeOutcomeHeader(decoder *wire.Decoder) (outcome uint8, tag forward.Tag)
 }
 
 func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
-	encodeCopyID(encoder, reply.ID)
+	encodeTransmissionID(encoder, reply.ID)
 	switch {
 	case reply.Problem != nil:
 		encodeOutcomeHeader(encoder, outcomeProblem, reply.Tag)
@@ -242,7 +244,7 @@ func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
 	case reply.Document != "":
 		encodeOutcomeHeader(encoder, outcomeDocument, reply.Tag)
 		encoder.PutString(reply.Document)
-	case reply.Commit != event.Tip{}:
+	case reply.Commit != event.LogPosition{}:
 		encodeOutcomeHeader(encoder, outcomeCommit, reply.Tag)
 		reply.Commit.Encode(encoder)
 	default:
@@ -253,13 +255,13 @@ func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
 
 func decodeReply(payload []byte) (forward.Reply, error) {
 	decoder := wire.NewDecoder(payload)
-	reply := forward.Reply{ID: decodeCopyID(decoder)}
+	reply := forward.Reply{ID: decodeTransmissionID(decoder)}
 	var outcome uint8
 	switch outcome, reply.Tag = decodeOutcomeHeader(decoder); outcome {
 	case outcomeReceipt:
 		reply.Receipt = event.DecodeReceipt(decoder)
 	case outcomeCommit:
-		reply.Commit = event.DecodeTip(decoder)
+		reply.Commit = event.DecodeLogPosition(decoder)
 	case outcomeDocument:
 		reply.Document = decoder.ReadString()
 	case outcomeProblem:

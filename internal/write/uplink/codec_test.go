@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	exampleTip    = event.Tip{Index: 1, Term: 2, Checksum: 3, EndOffset: 4, Timestamp: 5}
-	exampleCopyID = forward.CopyID{Attempt: 1 << 60, Number: 3}
+	exampleLogPosition    = event.LogPosition{Index: 1, Term: 2, Checksum: 3, EndOffset: 4, Timestamp: 5}
+	exampleTransmissionID = forward.TransmissionID{Attempt: 1 << 60, Number: 3}
 )
 
 // fuzzCodec checks that the examples, and every message that decodes, survive a round trip.
@@ -41,7 +41,7 @@ func fuzzCodec[Message any](f *testing.F, encode func(*wire.Encoder, Message), d
 func FuzzDecodeAnnouncement(f *testing.F) {
 	fuzzCodec(f, encodeAnnouncement, decodeAnnouncement,
 		announcement{}, announcement{testClusterID, wire.FeatureLevel2, "a=host:1", 9, forward.Announcement{
-			Leadership: service.Leadership{Term: 7, Leader: "a", HasQuorum: true, Commit: exampleTip}, IsBusy: true,
+			Leadership: service.Leadership{Term: 7, Leader: "a", HasQuorum: true, Commit: exampleLogPosition}, IsBusy: true,
 		}})
 }
 
@@ -50,7 +50,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	withWriter.Writer = "depot"
 	fuzzCodec(f, encodeRequest, decodeRequest,
 		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: withWriter}},
-		forward.Request{ID: exampleCopyID, Timeout: time.Second, Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10)}},
+		forward.Request{ID: exampleTransmissionID, Timeout: time.Second, Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10)}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), ChainPosition: chain.Position{ChainID: 1, Sequence: 2}}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), Origin: forward.Origin{Gateway: "g1", Attempt: 2}}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindFindRequestAt, Append: event.Append{RequestID: "x"}, ExpectedOffset: 7}},
@@ -60,8 +60,8 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeReply(f *testing.F) {
 	fuzzCodec(f, encodeReply, decodeReply,
-		forward.Reply{ID: exampleCopyID, Outcome: forward.Outcome{Receipt: event.Receipt{Offset: 7, Count: 2, Duplicate: true}}},
+		forward.Reply{ID: exampleTransmissionID, Outcome: forward.Outcome{Receipt: event.Receipt{Offset: 7, Count: 2, Duplicate: true}}},
 		forward.Reply{Outcome: forward.Outcome{Receipt: event.Receipt{Offset: 7, Count: 2}, Tag: forward.Tag{1, 15: 2}}},
-		forward.Reply{Outcome: forward.Outcome{Commit: exampleTip}},
+		forward.Reply{Outcome: forward.Outcome{Commit: exampleLogPosition}},
 		forward.Reply{Outcome: forward.Outcome{Problem: &problem.Error{Code: problem.Overloaded, Detail: "retry later"}}})
 }

@@ -12,16 +12,16 @@ import (
 type majorityComparison struct {
 	// isAnchorUnreadable is true if the voter cannot read the batch of voterAdmission.requested.
 	isAnchorUnreadable bool
-	// retriedAnchors are those for which the voter was sent kindTipRetry.
-	retriedAnchors []event.Tip
+	// retriedAnchors are those for which the voter was sent kindLogPositionRetry.
+	retriedAnchors []event.LogPosition
 	// candidate is the voter's commit position that the others are asked for, or zero.
-	candidate event.Tip
-	// replies has the voter's tip at the index of each candidate that it was asked for. It is zero until the reply.
-	replies map[event.Index]event.Tip
+	candidate event.LogPosition
+	// replies has the voter's log position at the index of each candidate that it was asked for. It is zero until the reply.
+	replies map[event.Index]event.LogPosition
 }
 
 // recordReply reports whether stated answers a request for a candidate.
-func (m *majorityComparison) recordReply(stated event.Tip) bool {
+func (m *majorityComparison) recordReply(stated event.LogPosition) bool {
 	previous, isRequested := m.replies[stated.Index]
 	if !isRequested || previous.Index != 0 {
 		return false
@@ -30,18 +30,18 @@ func (m *majorityComparison) recordReply(stated event.Tip) bool {
 	return true
 }
 
-func (c *Client) recordUnreadableTipLocked(peer *voterPeer, requested event.Tip) {
+func (c *Client) recordUnreadableLogPositionLocked(peer *voterPeer, requested event.LogPosition) {
 	if comparison := &peer.admission.comparison; requested == peer.admission.requested && !comparison.isAnchorUnreadable {
 		comparison.isAnchorUnreadable = true
 		// The comparison may never finish, so the voter keeps reading until the archive returns.
 		comparison.retriedAnchors = append(comparison.retriedAnchors, requested)
-		queueMessage(peer.conn, kindTipRetry, encodeTip, requested)
+		queueMessage(peer.conn, kindLogPositionRetry, encodeLogPosition, requested)
 		peer.conn.FlushAsync()
 	}
 	delete(peer.admission.comparison.replies, requested.Index)
 	for _, other := range c.peers {
 		if other.admission.comparison.candidate == requested {
-			other.admission.comparison.candidate = event.Tip{}
+			other.admission.comparison.candidate = event.LogPosition{}
 		}
 	}
 	c.compareWithMajorityLocked()
@@ -55,8 +55,8 @@ func (c *Client) compareWithMajorityLocked() {
 			continue
 		}
 		if anchor := c.getAnchorLocked(); anchor.Index > state.requested.Index {
-			state.requested, state.comparison.isAnchorUnreadable, state.comparison.candidate = anchor, false, event.Tip{}
-			peer.requestTip(anchor)
+			state.requested, state.comparison.isAnchorUnreadable, state.comparison.candidate = anchor, false, event.LogPosition{}
+			peer.requestLogPosition(anchor)
 			continue
 		}
 		if commit := state.latest.Commit; state.comparison.candidate.Index == 0 && commit.Index > state.requested.Index && commit.Term >= state.requested.Term {
@@ -88,16 +88,16 @@ func (c *Client) countHoldersLocked(examined *voterPeer) (holderCount int) {
 			holderCount++
 		case !isRequested:
 			if comparison.replies == nil {
-				comparison.replies = map[event.Index]event.Tip{}
+				comparison.replies = map[event.Index]event.LogPosition{}
 			}
-			comparison.replies[candidate.Index] = event.Tip{}
-			peer.requestTip(candidate)
+			comparison.replies[candidate.Index] = event.LogPosition{}
+			peer.requestLogPosition(candidate)
 		}
 	}
 	return holderCount
 }
 
-func (l *voterPeer) requestTip(expected event.Tip) {
-	queueMessage(l.conn, kindTipRequest, encodeTip, expected)
+func (l *voterPeer) requestLogPosition(expected event.LogPosition) {
+	queueMessage(l.conn, kindLogPositionRequest, encodeLogPosition, expected)
 	l.conn.FlushAsync()
 }

@@ -29,10 +29,10 @@ func TestMemberWithUnreadableAnchorFollowsTheMajorityAndNotAFork(t *testing.T) {
 		defer gateway.mutex.Unlock()
 		return gateway.peers["a"].conn == nil && gateway.peers["b"].conn == nil && gateway.peers["c"].conn == nil
 	})
-	commit := event.Tip{Index: 100, EndOffset: 100}
+	commit := event.LogPosition{Index: 100, EndOffset: 100}
 	cluster.setCommit(commit)
 	cluster.unreadableIndex.Store(50)
-	cluster.voters["c"].fork.Store(&service.Leadership{Term: 9, Leader: "c", HasQuorum: true, Commit: event.Tip{Index: 200, EndOffset: 200, Checksum: 7}})
+	cluster.voters["c"].fork.Store(&service.Leadership{Term: 9, Leader: "c", HasQuorum: true, Commit: event.LogPosition{Index: 200, EndOffset: 200, Checksum: 7}})
 	for _, voter := range cluster.voters {
 		voter.server.Announce()
 		voter.isGatewayBlocked.Store(false)
@@ -49,10 +49,10 @@ func TestMemberWithUnreadableAnchorFollowsTheMajorityAndNotAFork(t *testing.T) {
 func TestNewMemberWithUnreadableAnchorFollowsTheMajority(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
-	cluster.setCommit(event.Tip{Index: 100, EndOffset: 100})
+	cluster.setCommit(event.LogPosition{Index: 100, EndOffset: 100})
 	cluster.unreadableIndex.Store(50)
 	gateway := cluster.newClient("gateway")
-	gateway.SetOrigin(cluster.listVoters(), event.Tip{Index: 5, EndOffset: 5})
+	gateway.SetOrigin(cluster.listVoters(), event.LogPosition{Index: 5, EndOffset: 5})
 	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
 	requireOffset(t, startAppend(gateway, "first"), 100)
 }
@@ -61,12 +61,12 @@ func TestMemberWithoutMajorityIsAdmittedWhenTheArchiveReturns(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	cluster.archiveReturned = make(chan struct{})
-	cluster.setCommit(event.Tip{Index: 100, EndOffset: 100})
+	cluster.setCommit(event.LogPosition{Index: 100, EndOffset: 100})
 	cluster.unreadableIndex.Store(50)
 	cluster.voters["b"].isGatewayBlocked.Store(true)
 	cluster.voters["c"].isGatewayBlocked.Store(true)
 	gateway := cluster.newClient("gateway")
-	gateway.SetOrigin(cluster.listVoters(), event.Tip{Index: 5, EndOffset: 5})
+	gateway.SetOrigin(cluster.listVoters(), event.LogPosition{Index: 5, EndOffset: 5})
 	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
 	waitUntil(t, "the leader reports the anchor as unreadable", func() bool {
 		gateway.mutex.Lock()

@@ -65,7 +65,7 @@ type confirmationRounds struct {
 }
 
 // ConfirmCommit implements service.CommitConfirmer. A round waits at most service.DefaultTimeout.
-func (c *Client) ConfirmCommit(ctx context.Context) (event.Tip, error) {
+func (c *Client) ConfirmCommit(ctx context.Context) (event.LogPosition, error) {
 	rounds := &c.confirmations
 	rounds.mutex.Lock()
 	if rounds.next == nil {

@@ -62,7 +62,7 @@ func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame)
 // all results of one input.
 type peerCompletion struct {
 	conn *transport.Conn
-	id   forward.CopyID
+	id   forward.TransmissionID
 }
 
 func (p *peerCompletion) complete(outcome forward.Outcome) {

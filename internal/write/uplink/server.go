@@ -49,7 +49,7 @@ type ServerConfig struct {
 	// GetIncarnationNonce, unless nil, is raft.Replica.GetVerifiedNonce.
 	GetIncarnationNonce func() uint64
 	// Client is this voter's own uplink. It carries the requests of members that cannot reach the
-	// leader, and its CommittedLog answers tip requests.
+	// leader, and its CommittedLog answers log position requests.
 	Client *Client
 	Logger *slog.Logger
 	// HasFewThreads treats members on this host like remote ones, so that they merge their packets too.
@@ -134,10 +134,10 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 		s.sendAnnouncement(conn)
 	case kindReceiptKey:
 		return s.receiptKeys.storeKey(conn.Context(), conn.Peer().Name, frame.Payload)
-	case kindTipRequest, kindTipRetry:
-		hasTimeout := frame.Kind == kindTipRequest
-		requested, err := decodeTip(frame.Payload)
-		if err == nil && !queries.TryGo(func() error { s.answerTipRequest(conn, requested, hasTimeout); return nil }) {
+	case kindLogPositionRequest, kindLogPositionRetry:
+		hasTimeout := frame.Kind == kindLogPositionRequest
+		requested, err := decodeLogPosition(frame.Payload)
+		if err == nil && !queries.TryGo(func() error { s.answerLogPositionRequest(conn, requested, hasTimeout); return nil }) {
 			err = fmt.Errorf("a tip request follows %d unanswered queries", maxConcurrentQueries)
 		}
 		return err
@@ -232,7 +232,7 @@ func (s *Server) selectReplyKind(now, arrivedAt clock.Instant, isNewlyStored boo
 	return kindReply
 }
 
-func sendReply(conn *transport.Conn, id forward.CopyID, outcome forward.Outcome) {
+func sendReply(conn *transport.Conn, id forward.TransmissionID, outcome forward.Outcome) {
 	queueMessage(conn, kindReply, encodeReply, forward.Reply{ID: id, Outcome: outcome})
 	conn.FlushAsync()
 }

@@ -22,8 +22,8 @@ const (
 	// leaderLossDelay is how long no leader must be known before the suggested address of an
 	// unreachable voter is tried too. It outlasts a failover. All voters may have moved.
 	leaderLossDelay = 2 * time.Second
-	// tipReadTimeout is how long a voter tries to read the committed batch of a tip request.
-	tipReadTimeout = 2 * time.Second
+	// logPositionReadTimeout is how long a voter tries to read the committed batch of a log position request.
+	logPositionReadTimeout = 2 * time.Second
 )
 
 var (

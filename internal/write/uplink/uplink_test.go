@@ -70,8 +70,8 @@ func TestCutLinkUsesAnotherVoterUntilItHeals(t *testing.T) {
 	client, leader := cluster.startGateway(t.Context()), cluster.voters["a"]
 	leader.cutGatewayLink()
 	requireOffset(t, startAppend(client, "indirect"), 1)
-	if tip, err := client.ConfirmCommit(t.Context()); err != nil || tip.EndOffset != 2 {
-		t.Errorf("ConfirmCommit = %+v, %v; expected end offset 2", tip, err)
+	if logPosition, err := client.ConfirmCommit(t.Context()); err != nil || logPosition.EndOffset != 2 {
+		t.Errorf("ConfirmCommit = %+v, %v; expected end offset 2", logPosition, err)
 	}
 	leader.isGatewayBlocked.Store(false)
 	cluster.voters["b"].stop()
@@ -108,8 +108,8 @@ func TestConfirmationsShareRoundsButNeverOneInFlight(t *testing.T) {
 	var calls sync.WaitGroup
 	startConfirmation := func(expected event.Offset) {
 		calls.Go(func() {
-			if tip, err := client.ConfirmCommit(t.Context()); err != nil || tip.EndOffset != expected {
-				t.Errorf("ConfirmCommit = %+v, %v; expected end offset %d", tip, err, expected)
+			if logPosition, err := client.ConfirmCommit(t.Context()); err != nil || logPosition.EndOffset != expected {
+				t.Errorf("ConfirmCommit = %+v, %v; expected end offset %d", logPosition, err, expected)
 			}
 		})
 	}

@@ -52,8 +52,8 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 			if err := c.echoProbe(conn, voter, frame.Payload); err != nil {
 				return err
 			}
-		case kindTipReply:
-			stated, err := decodeTip(frame.Payload)
+		case kindLogPositionReply:
+			stated, err := decodeLogPosition(frame.Payload)
 			if err != nil {
 				return err
 			}
@@ -61,21 +61,21 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 				deliverReplies(now)
 				if c.peers[voter].admission.comparison.recordReply(stated) {
 					c.compareWithMajorityLocked()
-				} else if err = c.checkTipReplyLocked(c.peers[voter], stated); err == nil {
+				} else if err = c.checkLogPositionReplyLocked(c.peers[voter], stated); err == nil {
 					err = c.deliverAnnouncement(now, voter, c.peers[voter].admission.latest)
 				}
 			})
 			if err != nil {
 				return err
 			}
-		case kindTipUnreadable:
-			requested, err := decodeTip(frame.Payload)
+		case kindLogPositionUnreadable:
+			requested, err := decodeLogPosition(frame.Payload)
 			if err != nil {
 				return err
 			}
 			c.applyInput(func(now clock.Instant) {
 				deliverReplies(now)
-				c.recordUnreadableTipLocked(c.peers[voter], requested)
+				c.recordUnreadableLogPositionLocked(c.peers[voter], requested)
 			})
 		default:
 			return fmt.Errorf("unexpected frame kind %d", frame.Kind)

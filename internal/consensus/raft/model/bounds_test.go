@@ -11,7 +11,7 @@ const (
 	fiveVoters  = threeVoters | voterD | voterE
 )
 
-var allKinds = []messageKind{kindPresence, kindFence, kindFenceReply, kindCopyReply, kindVote, kindVoteReply, kindAppend, kindAppendReply}
+var allKinds = []messageKind{kindKeepalive, kindFence, kindFenceReply, kindCopyReply, kindVote, kindVoteReply, kindAppend, kindAppendReply}
 
 // The voters other than A start alike, so the searches with five voters name their targets instead of trying each.
 var (

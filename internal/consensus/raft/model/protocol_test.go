@@ -52,12 +52,12 @@ func (p *process) buildMessage(kind messageKind, to uint8) message {
 	return built
 }
 
-// receiveMessage is Replica.Step. isCredible stands for the timers of Replica.isCredible.
-func (m *model) receiveMessage(s *state, p *process, received *message, isCredible bool) (reply message) {
-	m.mergeVector(p, received, isCredible)
+// receiveMessage is Replica.Step. acceptsVector stands for the timers of Replica.acceptsVector.
+func (m *model) receiveMessage(s *state, p *process, received *message, acceptsVector bool) (reply message) {
+	m.mergeVector(p, received, acceptsVector)
 	known := &p.known
 	if !p.isFenced() && received.isTrusted && received.kind != kindFence {
-		known = &p.vouched
+		known = &p.confirmedVector
 	}
 	if received.known[received.from] < known[received.from] && m.hasRule(ruleDropSupersededSender) {
 		return reply
@@ -75,29 +75,29 @@ func (m *model) receiveMessage(s *state, p *process, received *message, isCredib
 	return reply
 }
 
-func (m *model) mergeVector(p *process, received *message, isCredible bool) {
-	isCredible = isCredible || !p.isFenced() || received.isTrusted || received.kind > kindCopyReply
+func (m *model) mergeVector(p *process, received *message, acceptsVector bool) {
+	acceptsVector = acceptsVector || !p.isFenced() || received.isTrusted || received.kind > kindCopyReply
 	if received.kind > kindCopyReply && !m.hasRule(ruleMergeFromFencedSender) {
-		isCredible = false
+		acceptsVector = false
 	}
 	for name := range m.voterCount {
 		stated, isClaim := received.known[name], name == received.from && received.isOwner
 		if name == p.name {
 			continue
 		}
-		if !p.isFenced() && (isClaim || received.isTrusted) && p.vouched[name] < stated {
-			p.vouched[name] = stated
+		if !p.isFenced() && (isClaim || received.isTrusted) && p.confirmedVector[name] < stated {
+			p.confirmedVector[name] = stated
 			if stated < p.known[name] || p.reports[name].isDisputed && m.hasRule(ruleCancelDisputedReports) {
 				p.reports[name] = report{}
 			}
 		}
-		if (isClaim || isCredible) && p.known[name] < stated {
+		if (isClaim || acceptsVector) && p.known[name] < stated {
 			p.known[name] = stated
 			m.cancelAnswers(p, name)
 		}
 	}
 	m.persistVector(p)
-	if own := received.known[p.name]; isCredible && p.known[p.name] < own {
+	if own := received.known[p.name]; acceptsVector && p.known[p.name] < own {
 		p.isSuperseded = p.isSuperseded || own-p.known[p.name] > replacementIncrement/2
 		p.known[p.name], p.isIntact = own, false
 		p.startAsking()
@@ -187,7 +187,7 @@ func (m *model) finishFence(s *state, p *process, ignoresOwnDisk bool) {
 		}
 		if ignoresOwnDisk && uint8(name) != p.name {
 			if p.known[name] = 0; m.hasRule(ruleKeepVouchedIncarnations) {
-				p.known[name] = p.vouched[name]
+				p.known[name] = p.confirmedVector[name]
 			}
 		}
 	}

@@ -112,8 +112,8 @@ type recovery struct {
 	// isUnsettled defers the write of the peers' incarnations until the process takes part in a fence.
 	isUnsettled bool
 	// isSuperseded becomes disk.hasKnownLoss with that write.
-	isSuperseded bool
-	vouched      vector
+	isSuperseded    bool
+	confirmedVector vector
 	// askedNonces has the highest nonce of each name at the time of the ask.
 	askedNonces [maxVoters]uint8
 	reports     [maxVoters]report
@@ -140,7 +140,7 @@ func (p *process) isTrusted() bool { return p.phase == phaseVerified || p.isInta
 type messageKind uint8
 
 const (
-	kindPresence messageKind = iota + 1
+	kindKeepalive messageKind = iota + 1
 	kindFence
 	kindFenceReply
 	// Only fenced voters process the kinds from kindCopyReply on, and only they send those after it.

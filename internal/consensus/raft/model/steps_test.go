@@ -198,7 +198,7 @@ func (m *model) startProcess(s *state, p *process, hasMarker bool) {
 func (e *expander) expandMessages(s *state, actor, receiver int) {
 	p, q := &s.processes[actor], &s.processes[receiver]
 	for kind, isSent := range [...]bool{
-		kindPresence: !e.silentVoters.contains(p.name), kindFence: p.phase == phaseFencing, kindCopyReply: q.phase == phaseRestoring,
+		kindKeepalive: !e.silentVoters.contains(p.name), kindFence: p.phase == phaseFencing, kindCopyReply: q.phase == phaseRestoring,
 		kindVote: p.role == roleCandidate, kindAppend: p.role == roleLeader && !e.laggingVoters.contains(q.name),
 	} {
 		if !isSent || slices.Contains(e.silentKinds, messageKind(kind)) {
@@ -226,12 +226,12 @@ func (s *state) delayMessage(sent *message) {
 // deliverMessage visits the states in which the reply is lost, delayed, and delivered.
 func (e *expander) deliverMessage(s *state, sent *message, taken step) {
 	isChoiceFree := s.processes[taken.receiver].isFenced() && !sent.isTrusted && sent.kind <= kindCopyReply
-	for _, isCredible := range [...]bool{false, true} {
-		if isCredible && !isChoiceFree {
+	for _, acceptsVector := range [...]bool{false, true} {
+		if acceptsVector && !isChoiceFree {
 			return
 		}
 		e.next, taken.replyOutcome = *s, ""
-		reply := e.receiveMessage(&e.next, &e.next.processes[taken.receiver], sent, isCredible)
+		reply := e.receiveMessage(&e.next, &e.next.processes[taken.receiver], sent, acceptsVector)
 		if e.next != *s || taken.action != "sends" {
 			e.emitState(&e.next, taken)
 		}

@@ -23,7 +23,7 @@ var predicates = map[raft.NoticeKind]string{
 	raft.NoticeElected:            "won",
 	raft.NoticeQuorumLost:         "resigned: no majority answered",
 	raft.NoticeDiskStalled:        "started a transfer: its disk is stalled",
-	raft.NoticeUnfitToLead:        "started a transfer: its log or request ID index needs repair",
+	raft.NoticeIneligible:         "started a transfer: its log or request ID index needs repair",
 	raft.NoticeLeaderSlow:         "started a transfer: it is slow",
 	raft.NoticePathsBlocked:       "started a transfer: new connections or large packets between it and a majority fail",
 	raft.NoticeTransferred:        "transferred leadership to PEER",

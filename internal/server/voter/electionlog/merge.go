@@ -25,7 +25,7 @@ func isTermStart(e service.ElectionEvent) bool {
 // getLeader returns the leader of e.Term, or "" if e does not show it.
 func getLeader(e service.ElectionEvent) string {
 	switch {
-	case hasKind(e, raft.NoticeElected, raft.NoticeQuorumLost, raft.NoticeTransferred, raft.NoticeDiskStalled, raft.NoticeUnfitToLead, raft.NoticeLeaderSlow,
+	case hasKind(e, raft.NoticeElected, raft.NoticeQuorumLost, raft.NoticeTransferred, raft.NoticeDiskStalled, raft.NoticeIneligible, raft.NoticeLeaderSlow,
 		raft.NoticePathsBlocked):
 		return e.Voter
 	case hasKind(e, raft.NoticeLeaderRecognized, raft.NoticeLeaderSuspected, raft.NoticeLeaderSilent, raft.NoticeLeaderResigned,

@@ -101,7 +101,7 @@ func (c *Consensus) Step(now clock.Instant, message *raft.Message) {
 		if c.Monitor.ObserveHeartbeat(now, message.Term, c.names[message.From], message.Flags.Has(raft.FlagUnanswered)) {
 			c.setLeaderProbeTarget(message.From)
 		}
-	case message.Kind == raft.KindPresence:
+	case message.Kind == raft.KindKeepalive:
 		c.Monitor.ObserveVoter(now, c.names[message.From], uint64(message.Nonce))
 	}
 }

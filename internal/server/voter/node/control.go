@@ -11,9 +11,9 @@ type ControlKind uint8
 
 // The kinds of Control.
 const (
-	// ControlLead starts ordering appends in Tip.Term. Tip is the term's first batch; it is committed and ends the log.
+	// ControlLead starts ordering appends in LogPosition.Term. LogPosition is the term's first batch; it is committed and ends the log.
 	ControlLead ControlKind = iota
-	// ControlCommit acknowledges the proposed batches through Tip.
+	// ControlCommit acknowledges the proposed batches through LogPosition.
 	ControlCommit
 	// ControlStepDown ends proposed, uncommitted appends as problem.OutcomeUnknown, and the others as problem.NotLeader.
 	ControlStepDown
@@ -23,9 +23,9 @@ const (
 
 // Control is a change of the replicated log that concerns Sequencing.
 type Control struct {
-	Kind      ControlKind
-	Tip       event.Tip
-	Admission sequencer.Admission
+	Kind        ControlKind
+	LogPosition event.LogPosition
+	Admission   sequencer.Admission
 }
 
 // appendControls converts the change between two consecutive summaries.
@@ -35,10 +35,10 @@ func appendControls(controls []Control, previous, current *raft.Summary) []Contr
 	}
 	switch {
 	case current.IsServing && !previous.IsServing:
-		controls = append(controls, Control{Kind: ControlLead, Tip: current.Commit})
+		controls = append(controls, Control{Kind: ControlLead, LogPosition: current.Commit})
 	case previous.IsServing && current.Commit != previous.Commit && current.Commit.Term == previous.Term:
 		// A commit of a later term may have replaced the proposed batches.
-		controls = append(controls, Control{Kind: ControlCommit, Tip: current.Commit})
+		controls = append(controls, Control{Kind: ControlCommit, LogPosition: current.Commit})
 	}
 	if previous.IsServing && !current.IsServing {
 		controls = append(controls, Control{Kind: ControlStepDown})

@@ -20,7 +20,7 @@ func (c *Consensus) TickMonitor(now clock.Instant) failover.Action {
 // ObserveMember records a change of gossip's member list.
 func (c *Consensus) ObserveMember(now clock.Instant, changed service.Member) {
 	if changed.State != service.Alive {
-		c.Monitor.ObserveAccusation(now, changed.Name)
+		c.Monitor.ObserveSuspicionReport(now, changed.Name)
 	}
 }
 

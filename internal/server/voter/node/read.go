@@ -27,11 +27,11 @@ func (r Read) IsDecided(summary *raft.Summary) bool {
 	return summary.Leader != r.self || summary.ConfirmedRound >= r.round
 }
 
-// GetResult returns a tip that covers every append acknowledged before StartRead, or
+// GetResult returns a log position that covers every append acknowledged before StartRead, or
 // sequencer.ErrNotLeader. summary must satisfy IsDecided.
-func (r Read) GetResult(summary *raft.Summary) (event.Tip, error) {
+func (r Read) GetResult(summary *raft.Summary) (event.LogPosition, error) {
 	if summary.ConfirmedRound < r.round {
-		return event.Tip{}, sequencer.ErrNotLeader
+		return event.LogPosition{}, sequencer.ErrNotLeader
 	}
 	return summary.Commit, nil
 }

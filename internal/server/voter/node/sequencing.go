@@ -10,10 +10,10 @@ import (
 
 // SequencingDriver performs the work of Sequencing that waits or runs in parallel. No method may call Sequencing.
 type SequencingDriver interface {
-	// StartTerm prepares for proposals that follow tip.
-	StartTerm(tip event.Tip)
+	// StartTerm prepares for proposals that follow log position.
+	StartTerm(logPosition event.LogPosition)
 	// StartProposal encodes draft and proposes it after the earlier drafts, unless one of those was rejected.
-	StartProposal(draft *event.Draft)
+	StartProposal(draft *event.UnencodedBatch)
 	// HasRejection reports whether the replica has rejected a proposal of this term.
 	HasRejection() bool
 	// FinishTerm completes all proposals and deliveries, and returns how many of the newest drafts entered no log.
@@ -24,7 +24,7 @@ type SequencingDriver interface {
 	// StartDelivery calls the callbacks of replies.
 	StartDelivery(replies sequencer.Replies)
 	// BuildControlBatch calls current.NextControlBatch with the queued control records.
-	BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.Draft
+	BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.UnencodedBatch
 	// SelectTimestamp returns the timestamp of a batch that follows one with logTime.
 	SelectTimestamp(now clock.Instant, logTime event.Timestamp) event.Timestamp
 }
@@ -118,12 +118,12 @@ func (s *Sequencing) applyControl(control Control) {
 	switch control.Kind {
 	case ControlLead:
 		s.endTerm()
-		s.current, s.logTime = sequencer.New(s.limits, control.Tip), control.Tip.Timestamp
+		s.current, s.logTime = sequencer.New(s.limits, control.LogPosition), control.LogPosition.Timestamp
 		s.current.GetIndexedSequenceEnd = s.GetIndexedSequenceEnd
-		s.driver.StartTerm(control.Tip)
+		s.driver.StartTerm(control.LogPosition)
 	case ControlCommit:
 		if s.current != nil {
-			s.current.Commit(control.Tip)
+			s.current.Commit(control.LogPosition)
 		}
 	case ControlAdmission:
 		s.admission = control.Admission

@@ -36,7 +36,7 @@ func (s *selection) fillGap(ctx context.Context, merged *merger) (isFilled bool)
 }
 
 // findGapEnd returns the consecutive batches of directory that start within the gap, and end with one that the head of a source follows.
-func findGapEnd(ctx context.Context, directory *source, merged *merger) (firstIndex event.Index, tip event.Tip, isFound bool) {
+func findGapEnd(ctx context.Context, directory *source, merged *merger) (firstIndex event.Index, logPosition event.LogPosition, isFound bool) {
 	var gapEndIndex event.Index
 	for _, current := range merged.sources {
 		if current.head != nil {
@@ -44,26 +44,26 @@ func findGapEnd(ctx context.Context, directory *source, merged *merger) (firstIn
 		}
 	}
 	if gapEndIndex == 0 {
-		return 0, event.Tip{}, false
+		return 0, event.LogPosition{}, false
 	}
-	firstIndex, tip = merged.tip.Index+1, merged.tip
+	firstIndex, logPosition = merged.logPosition.Index+1, merged.logPosition
 	for batch, err := range directory.survivor.ListBatches() {
 		if err != nil || ctx.Err() != nil {
 			break
 		}
-		if batch.Index() <= tip.Index {
+		if batch.Index() <= logPosition.Index {
 			continue
 		}
-		if !batch.Follows(tip) {
+		if !batch.Follows(logPosition) {
 			// Such batches would fork from the merged log, or leave the gap as it is.
-			if firstIndex = batch.Index(); firstIndex == merged.tip.Index+1 || firstIndex >= gapEndIndex {
+			if firstIndex = batch.Index(); firstIndex == merged.logPosition.Index+1 || firstIndex >= gapEndIndex {
 				break
 			}
 		}
-		tip = batch.Tip()
-		if slices.ContainsFunc(merged.sources, func(current *source) bool { return current.head != nil && current.head.Follows(tip) }) {
-			return firstIndex, tip, true
+		logPosition = batch.LogPosition()
+		if slices.ContainsFunc(merged.sources, func(current *source) bool { return current.head != nil && current.head.Follows(logPosition) }) {
+			return firstIndex, logPosition, true
 		}
 	}
-	return 0, event.Tip{}, false
+	return 0, event.LogPosition{}, false
 }

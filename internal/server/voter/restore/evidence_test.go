@@ -116,7 +116,7 @@ func TestSourceWithoutItsLastSegmentIsAGap(t *testing.T) {
 	t.Parallel()
 	log := buildLog(40)
 	directory := writeVoter(t, "a", log)
-	segmenttest.RequireNoError(t, logstate.WriteCheckpoint(vfs.OS, directory, testClusterID, logstate.NewMachine(segmenttest.GetTip(log))))
+	segmenttest.RequireNoError(t, logstate.WriteCheckpoint(vfs.OS, directory, testClusterID, logstate.NewMachine(segmenttest.GetLogPosition(log))))
 	paths := segmenttest.ListPaths(t, vfs.OS, filepath.Join(directory, voterstore.LogDirectoryName), ".seg")
 	segmenttest.RequireNoError(t, os.Remove(paths[len(paths)-1]))
 	requireFailure(t, Config{SourceDirectories: []string{directory}}, "the log continued", directory)
@@ -149,9 +149,9 @@ func buildTokenWrite(id byte, isRevoked bool) event.StateWrite {
 }
 
 func appendStateWrite(log []event.Batch, write event.StateWrite) []event.Batch {
-	tip := segmenttest.GetTip(log)
-	record := event.ControlRecord{Ticket: event.WriteTicket{Nonce: uint64(tip.Index), BaseIndex: tip.Index}, StateWrite: write}
-	return append(log, event.BuildControlBatch(tip, 1, tip.Index, tip.Timestamp, []event.ControlRecord{record}))
+	logPosition := segmenttest.GetLogPosition(log)
+	record := event.ControlRecord{Ticket: event.IdempotencyToken{Nonce: uint64(logPosition.Index), BaseIndex: logPosition.Index}, StateWrite: write}
+	return append(log, event.BuildControlBatch(logPosition, 1, logPosition.Index, logPosition.Timestamp, []event.ControlRecord{record}))
 }
 
 func TestRevocationsBeyondTheEndAreKept(t *testing.T) {
@@ -164,7 +164,7 @@ func TestRevocationsBeyondTheEndAreKept(t *testing.T) {
 	shortLog := extendLog(log, 1, 1, 99, "later")
 	log = appendStateWrite(appendStateWrite(slices.Clone(shortLog), buildTokenWrite(2, true)), buildTokenWrite(3, true))
 
-	store, checkpointed, machine := newStore(t), writeVoter(t, "a", shortLog), logstate.NewMachine(event.Tip{})
+	store, checkpointed, machine := newStore(t), writeVoter(t, "a", shortLog), logstate.NewMachine(event.LogPosition{})
 	uploadLog(t, store, log, 1)
 	segmenttest.RequireNoError(t, os.Remove(findObjectPath(t, store, len(shortLog))))
 	for _, batch := range log {

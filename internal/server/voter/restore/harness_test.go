@@ -27,8 +27,8 @@ var testClusterID = event.ClusterID{1}
 func extendLog(log []event.Batch, term event.Term, count int, maxCommitIndex event.Index, data string) []event.Batch {
 	log = slices.Clone(log)
 	for range count {
-		tip := segmenttest.GetTip(log)
-		log = append(log, segmenttest.BuildBatch(tip, term, min(tip.Index, maxCommitIndex), []byte(data)))
+		logPosition := segmenttest.GetLogPosition(log)
+		log = append(log, segmenttest.BuildBatch(logPosition, term, min(logPosition.Index, maxCommitIndex), []byte(data)))
 	}
 	return log
 }
@@ -44,7 +44,7 @@ func getVoterConfig(t *testing.T, directory, name string) voterstore.Config {
 
 // writeVoter returns the directory of one of five voters, in the term of its last batch.
 func writeVoter(t *testing.T, name string, log []event.Batch) string {
-	return writeVoterInState(t, name, log, raft.HardState{ClusterID: testClusterID, Term: segmenttest.GetTip(log).Term})
+	return writeVoterInState(t, name, log, raft.HardState{ClusterID: testClusterID, Term: segmenttest.GetLogPosition(log).Term})
 }
 
 func writeVoterInState(t *testing.T, name string, log []event.Batch, state raft.HardState) string {
@@ -154,12 +154,12 @@ func requireRestoredLog(t *testing.T, config Config, expected []event.Batch) Res
 	store, image, err := voterstore.Open(getVoterConfig(t, directory, "a"))
 	segmenttest.RequireNoError(t, err)
 	defer store.Close()
-	tip := segmenttest.GetTip(expected)
-	if store.Log().Base() != record.GetLast().End || image.Committed != tip || image.Freshness == raft.FreshnessLost || result.EndOffset != tip.EndOffset {
-		t.Fatalf("the log is from %+v to %+v with freshness %d, expected it from %+v to %+v", store.Log().Base(), image.Committed, image.Freshness, record.GetLast().End, tip)
+	logPosition := segmenttest.GetLogPosition(expected)
+	if store.Log().Base() != record.GetLast().End || image.Committed != logPosition || image.Freshness == raft.FreshnessLost || result.EndOffset != logPosition.EndOffset {
+		t.Fatalf("the log is from %+v to %+v with freshness %d, expected it from %+v to %+v", store.Log().Base(), image.Committed, image.Freshness, record.GetLast().End, logPosition)
 	}
 	for len(restored) < len(expected) {
-		batches, err := store.Log().Read(event.Index(len(restored)+1), tip.Index, 1<<20)
+		batches, err := store.Log().Read(event.Index(len(restored)+1), logPosition.Index, 1<<20)
 		segmenttest.RequireNoError(t, err)
 		restored = append(restored, batches...)
 	}

@@ -31,7 +31,7 @@ func uploadCluster(t *testing.T, store objectstore.Store, clusterID event.Cluste
 }
 
 func deriveSuccessorID(hash byte, source event.ClusterID, log []event.Batch) event.ClusterID {
-	return source.DeriveSuccessor([16]byte{hash}, segmenttest.GetTip(log))
+	return source.DeriveSuccessor([16]byte{hash}, segmenttest.GetLogPosition(log))
 }
 
 func TestStoreWithoutTheSourcesClusterIsRefused(t *testing.T) {

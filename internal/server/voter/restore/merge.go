@@ -18,9 +18,9 @@ var errFork = errors.New("the copies fork")
 type merger struct {
 	// sources agree with the merged log so far.
 	sources []*source
-	// tip is the end of the merged log, and holders had that batch.
-	tip     event.Tip
-	holders branch
+	// logPosition is the end of the merged log, and holders had that batch.
+	logPosition event.LogPosition
+	holders     branch
 	// provenIndex is an index through which the merged log is proven committed.
 	provenIndex event.Index
 	// discarded lists the copies, or their ends, that lost against another branch.
@@ -37,7 +37,7 @@ type DiscardedBranch struct {
 // branch is the sources that have the same batch at some index.
 type branch []*source
 
-func (b branch) getLast() (last event.Tip) {
+func (b branch) getLast() (last event.LogPosition) {
 	for _, current := range b {
 		if last.IsBehind(current.last) {
 			last = current.last
@@ -89,15 +89,15 @@ func (m *merger) peekBatch() (event.Batch, branch, error) {
 	var branches []branch
 	var detached branch
 	for _, current := range m.sources {
-		if err := current.skipThrough(m.tip.Index); err != nil {
+		if err := current.skipThrough(m.logPosition.Index); err != nil {
 			return nil, nil, err
 		}
-		if current.head == nil || current.head.Index() > m.tip.Index+1 {
+		if current.head == nil || current.head.Index() > m.logPosition.Index+1 {
 			continue
 		}
 		i := slices.IndexFunc(branches, func(b branch) bool { return b[0].head.Checksum() == current.head.Checksum() })
 		switch {
-		case !current.head.Follows(m.tip):
+		case !current.head.Follows(m.logPosition):
 			detached = append(detached, current)
 		case i >= 0:
 			branches[i] = append(branches[i], current)
@@ -109,10 +109,10 @@ func (m *merger) peekBatch() (event.Batch, branch, error) {
 		// These sources left the merged log where they have no batches, so their branch cannot be built.
 		if detached.isPreferred() {
 			return nil, nil, fmt.Errorf("%s forks from %s before offset %d, and no copy has the start of that fork; add one that does, or change --prefer",
-				detached[0].name, m.holders[0].name, m.tip.EndOffset)
+				detached[0].name, m.holders[0].name, m.logPosition.EndOffset)
 		}
-		if !m.holders.isPreferred() && (detached.reportsCommit(m.tip.Index) || m.provenIndex < m.tip.Index) {
-			return nil, nil, newForkError(fmt.Sprint("before offset ", m.tip.EndOffset), m.holders, detached)
+		if !m.holders.isPreferred() && (detached.reportsCommit(m.logPosition.Index) || m.provenIndex < m.logPosition.Index) {
+			return nil, nil, newForkError(fmt.Sprint("before offset ", m.logPosition.EndOffset), m.holders, detached)
 		}
 		m.discardBranch(detached)
 	}
@@ -143,14 +143,14 @@ func (m *merger) selectBranch(branches []branch) (branch, error) {
 		return len(filter(func(b branch) bool { return a[0].head.Term() == b[0].head.Term() })) > 1
 	})
 	if len(candidates) == 0 && hasOneLeaderInEachTerm {
-		candidates = filter(func(b branch) bool { return b.reportsCommit(m.tip.Index+1) || b.isQuorum(b[0].head.Term()) })
-		hasEvents := func(b branch) bool { return b.getLast().EndOffset > m.tip.EndOffset }
+		candidates = filter(func(b branch) bool { return b.reportsCommit(m.logPosition.Index+1) || b.isQuorum(b[0].head.Term()) })
+		hasEvents := func(b branch) bool { return b.getLast().EndOffset > m.logPosition.EndOffset }
 		if len(candidates) == 0 && !slices.ContainsFunc(branches[1:], hasEvents) {
 			candidates = branches[:1]
 		}
 	}
 	if len(candidates) != 1 {
-		return nil, newForkError(fmt.Sprint("at offset ", m.tip.EndOffset), branches...)
+		return nil, newForkError(fmt.Sprint("at offset ", m.logPosition.EndOffset), branches...)
 	}
 	for _, other := range branches {
 		if other[0] != candidates[0][0] {
@@ -162,8 +162,8 @@ func (m *merger) selectBranch(branches []branch) (branch, error) {
 
 func (m *merger) discardBranch(losers branch) {
 	for _, loser := range losers {
-		if loser.last.EndOffset > m.tip.EndOffset {
-			m.discarded = append(m.discarded, DiscardedBranch{Source: loser.name, StartOffset: m.tip.EndOffset, EndOffset: loser.last.EndOffset})
+		if loser.last.EndOffset > m.logPosition.EndOffset {
+			m.discarded = append(m.discarded, DiscardedBranch{Source: loser.name, StartOffset: m.logPosition.EndOffset, EndOffset: loser.last.EndOffset})
 		}
 	}
 	m.sources = slices.DeleteFunc(m.sources, func(s *source) bool { return slices.Contains(losers, s) })
@@ -173,7 +173,7 @@ func (m *merger) discardRemainder() { m.discardBranch(slices.Clone(m.sources)) }
 
 // acceptBatch takes the result of peekBatch.
 func (m *merger) acceptBatch(batch event.Batch, holders branch) {
-	m.tip, m.holders, m.provenIndex = batch.Tip(), holders, max(m.provenIndex, batch.CommitIndex())
+	m.logPosition, m.holders, m.provenIndex = batch.LogPosition(), holders, max(m.provenIndex, batch.CommitIndex())
 	if holders.reportsCommit(batch.Index()) || holders.isQuorum(batch.Term()) {
 		m.provenIndex = batch.Index()
 	}
@@ -189,7 +189,7 @@ func (m *merger) findGap() error {
 	var details []string
 	verb := "may have continued"
 	for _, current := range m.sources {
-		if max(current.commitIndex, current.syncedIndex, current.last.Index) <= m.tip.Index {
+		if max(current.commitIndex, current.syncedIndex, current.last.Index) <= m.logPosition.Index {
 			// No file bounds the end of an incomplete copy's original, and each other source may lag or be a backup.
 			if current.survivor != nil && current.survivor.IncompleteReason != "" {
 				details = append(details, fmt.Sprintf("%s is an incomplete copy: %s; copy it again. If the original is lost, add every other survivor, and then omit this --source or pass the --end-offset below", current.name, current.survivor.IncompleteReason))
@@ -212,10 +212,10 @@ func (m *merger) findGap() error {
 	}
 	return fmt.Errorf("the log %s after offset %d, but no copy has its next batch:\n  %s\n"+
 		"Put the missing data back, or add a copy with --source or --archive. To lose the rest of the log instead, pass --end-offset %[2]d",
-		verb, m.tip.EndOffset, strings.Join(details, "\n  "))
+		verb, m.logPosition.EndOffset, strings.Join(details, "\n  "))
 }
 
-func describeChoice(last event.Tip, flag string) string {
+func describeChoice(last event.LogPosition, flag string) string {
 	return fmt.Sprintf("\n  %s, ends at offset %d: %s", last.Timestamp.Time().Format(time.RFC3339), last.EndOffset, flag)
 }
 

@@ -28,7 +28,7 @@ type output struct {
 }
 
 func newOutput(revocations tokenstore.RevocationSet) *output {
-	return &output{state: logstate.NewMachine(event.Tip{}), revocations: revocations}
+	return &output{state: logstate.NewMachine(event.LogPosition{}), revocations: revocations}
 }
 
 func (o *output) openTargets(config Config) error {
@@ -67,7 +67,7 @@ func (o *output) addBatch(batch event.Batch, object archive.Reference) error {
 	}
 	o.pending, o.pendingBytes = append(o.pending, batch), o.pendingBytes+int64(len(batch))
 	switch o.isLocal = o.isLocal || object.Number == 0; {
-	case !o.isLocal && object.End == batch.Tip():
+	case !o.isLocal && object.End == batch.LogPosition():
 		o.lastObject, o.pending, o.pendingBytes = object, nil, 0
 	case o.isLocal && o.pendingBytes >= writeBytes:
 		return o.writePending(segment.DefaultSegmentBytes)
@@ -79,12 +79,12 @@ func (o *output) addBatch(batch event.Batch, object archive.Reference) error {
 func (o *output) addRevocations() (int, error) {
 	writes := o.revocations.ListWrites(o.state)
 	for chunk := range slices.Chunk(writes, maxRevocationsPerBatch) {
-		tip := o.state.Tip()
+		logPosition := o.state.LogPosition()
 		var records []event.ControlRecord
 		for i, write := range chunk {
-			records = append(records, event.ControlRecord{Ticket: event.WriteTicket{Nonce: uint64(tip.Checksum) + uint64(i), BaseIndex: tip.Index}, StateWrite: write})
+			records = append(records, event.ControlRecord{Ticket: event.IdempotencyToken{Nonce: uint64(logPosition.Checksum) + uint64(i), BaseIndex: logPosition.Index}, StateWrite: write})
 		}
-		if err := o.addBatch(event.BuildControlBatch(tip, tip.Term, tip.Index, tip.Timestamp, records), archive.Reference{}); err != nil {
+		if err := o.addBatch(event.BuildControlBatch(logPosition, logPosition.Term, logPosition.Index, logPosition.Timestamp, records), archive.Reference{}); err != nil {
 			return 0, err
 		}
 	}
@@ -103,7 +103,7 @@ func (o *output) writePending(segmentBytes int64) error {
 
 // finish takes the result of selectSibling, and the catalog that ends with lastObject.
 func (o *output) finish(source, sibling event.ClusterID, catalog archive.Catalog) error {
-	if err := o.addBatch(buildFirstBatch(o.state.Tip(), sibling, catalog), archive.Reference{}); err != nil {
+	if err := o.addBatch(buildFirstBatch(o.state.LogPosition(), sibling, catalog), archive.Reference{}); err != nil {
 		return err
 	}
 	// A short log allocates no whole segment. A record adds less than its batch's length.
@@ -118,19 +118,19 @@ func (o *output) finish(source, sibling event.ClusterID, catalog archive.Catalog
 	return nil
 }
 
-// buildFirstBatch commits the log through tip, and replaces the old cluster's record of its archive with
+// buildFirstBatch commits the log through log position, and replaces the old cluster's record of its archive with
 // catalog, which may be empty. It depends only on the copies, so voters that restore separately get the same log.
 // It covers the restore offset of sibling, so voters that would derive different cluster IDs report that their logs differ.
-func buildFirstBatch(tip event.Tip, sibling event.ClusterID, catalog archive.Catalog) event.Batch {
+func buildFirstBatch(logPosition event.LogPosition, sibling event.ClusterID, catalog archive.Catalog) event.Batch {
 	write := event.StateWrite{Key: archive.StateKey}
 	if catalog.GetLast().Number > 0 {
 		write.Value = archive.Record{Catalog: catalog}.Encode()
 	}
-	ticket := event.WriteTicket{Nonce: uint64(tip.Checksum), BaseIndex: tip.Index}
+	ticket := event.IdempotencyToken{Nonce: uint64(logPosition.Checksum), BaseIndex: logPosition.Index}
 	if offset, isRestored := sibling.GetRestoreOffset(); isRestored {
 		ticket.Nonce ^= uint64(offset) + 1
 	}
-	return event.BuildControlBatch(tip, tip.Term, tip.Index, tip.Timestamp, []event.ControlRecord{{Ticket: ticket, StateWrite: write}})
+	return event.BuildControlBatch(logPosition, logPosition.Term, logPosition.Index, logPosition.Timestamp, []event.ControlRecord{{Ticket: ticket, StateWrite: write}})
 }
 
 func (o *output) close() {

@@ -14,7 +14,7 @@ import (
 // inspectOtherClusters returns the other restored clusters that may share the start of the selected log. Without
 // Config.ClusterID, it fails if the archive has events of a cluster that may have replaced the selected one.
 func (s *selection) inspectOtherClusters(ctx context.Context, reader *archive.Reader, config Config) (relatedIDs []event.ClusterID, _ error) {
-	first, err := s.findFirstTip()
+	first, err := s.findFirstLogPosition()
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func (s *selection) inspectOtherClusters(ctx context.Context, reader *archive.Re
 		histories, err := reader.FindHistories(ctx, listing)
 		isRelated, isContained := isRestored, false
 		if err == nil && isRestored && first.Index > 0 {
-			isRelated, err = reader.MayContainTip(ctx, histories, first)
+			isRelated, err = reader.MayContainLogPosition(ctx, histories, first)
 		}
 		if err == nil {
 			isContained, err = reader.ContainsHistories(ctx, s.catalog, histories)
@@ -63,18 +63,18 @@ func (s *selection) inspectOtherClusters(ctx context.Context, reader *archive.Re
 	return relatedIDs, nil
 }
 
-// findFirstTip describes the first batch of the log, which a restored cluster shares with its source. It is zero if no copy has it.
-func (s *selection) findFirstTip() (event.Tip, error) {
+// findFirstLogPosition describes the first batch of the log, which a restored cluster shares with its source. It is zero if no copy has it.
+func (s *selection) findFirstLogPosition() (event.LogPosition, error) {
 	// The archive is the last source, and has only committed batches.
 	for _, current := range slices.Backward(s.sources) {
 		if err := current.skipThrough(0); err != nil {
-			return event.Tip{}, err
+			return event.LogPosition{}, err
 		}
 		if current.head != nil && current.head.Index() == 1 {
-			return current.head.Tip(), nil
+			return current.head.LogPosition(), nil
 		}
 	}
-	return event.Tip{}, nil
+	return event.LogPosition{}, nil
 }
 
 func (s *selection) sharesVoterName(listing archive.Listing) bool {
@@ -83,10 +83,10 @@ func (s *selection) sharesVoterName(listing archive.Listing) bool {
 	})
 }
 
-// selectSibling returns the one of relatedIDs with the lowest restore offset, if a successor of source that starts at tip
+// selectSibling returns the one of relatedIDs with the lowest restore offset, if a successor of source that starts at log position
 // would otherwise have a higher one. That cluster's readers have seen other events from that offset on.
-func selectSibling(source event.ClusterID, tip event.Tip, relatedIDs []event.ClusterID) (sibling event.ClusterID) {
-	lowestOffset, _ := source.DeriveSuccessor(source, tip).GetRestoreOffset()
+func selectSibling(source event.ClusterID, logPosition event.LogPosition, relatedIDs []event.ClusterID) (sibling event.ClusterID) {
+	lowestOffset, _ := source.DeriveSuccessor(source, logPosition).GetRestoreOffset()
 	for _, clusterID := range relatedIDs {
 		if offset, isRestored := clusterID.GetRestoreOffset(); isRestored && offset < lowestOffset {
 			sibling, lowestOffset = clusterID, offset

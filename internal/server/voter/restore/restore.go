@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err != nil {
 		return Result{}, cmp.Or(reader.CheckListings(ctx, copies.listings), err) // A partial listing looks like a gap.
 	}
-	if merged.tip.Index == 0 || copies.clusterID.IsZero() {
+	if merged.logPosition.Index == 0 || copies.clusterID.IsZero() {
 		return Result{}, errors.New("the sources hold no cluster's log; name a surviving voter's directory with --source, or the voters' --archive")
 	}
 	if err := copies.readRemainder(ctx, reader); err != nil {
@@ -109,11 +109,11 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, err
 	}
 	return Result{
-		SourceClusterID: copies.clusterID.String(), EndOffset: merged.tip.EndOffset, EndTime: merged.tip.Timestamp.Time(), ProvenEndOffset: provenEndOffset,
+		SourceClusterID: copies.clusterID.String(), EndOffset: merged.logPosition.EndOffset, EndTime: merged.logPosition.Timestamp.Time(), ProvenEndOffset: provenEndOffset,
 		ArchivedEndOffset: built.lastObject.End.EndOffset, ObjectCount: built.lastObject.Number, TotalBytes: catalog.TotalBytes,
 		DiscardedBranches: merged.discarded, SkippedSources: copies.skipped, LaterRevocationCount: revocationCount,
 		DeniedObjects: slices.Sorted(slices.Values(copies.deniedKeys)),
-	}, built.finish(copies.clusterID, selectSibling(copies.clusterID, merged.tip, relatedIDs), catalog)
+	}, built.finish(copies.clusterID, selectSibling(copies.clusterID, merged.logPosition, relatedIDs), catalog)
 }
 
 // copyBatches also keeps the batches that no copy proves committed. A commit is recorded only in a
@@ -124,13 +124,13 @@ func copyBatches(ctx context.Context, config Config, copies *selection, merged *
 	for _, current := range merged.sources {
 		endOffset = max(endOffset, current.last.EndOffset)
 	}
-	var unproven []event.Tip
+	var unproven []event.LogPosition
 	for ctx.Err() == nil {
 		batch, holders, err := merged.peekBatch()
 		for _, holder := range holders {
 			err = cmp.Or(err, holder.checkMove(batch))
 		}
-		isAtLimit := config.EndOffset != nil && merged.tip.EndOffset == *config.EndOffset
+		isAtLimit := config.EndOffset != nil && merged.logPosition.EndOffset == *config.EndOffset
 		switch {
 		case isAtLimit && (errors.Is(err, errFork) || errors.Is(err, errMoved) || err == nil && (batch == nil || batch.EventCount() > 0)):
 			merged.discardRemainder()
@@ -141,14 +141,14 @@ func copyBatches(ctx context.Context, config Config, copies *selection, merged *
 			continue
 		case batch == nil:
 			if err = merged.findGap(); err == nil && config.EndOffset != nil {
-				err = fmt.Errorf("--end-offset is %d, and the log ends at offset %d", *config.EndOffset, merged.tip.EndOffset)
+				err = fmt.Errorf("--end-offset is %d, and the log ends at offset %d", *config.EndOffset, merged.logPosition.EndOffset)
 			}
 			return provenEndOffset, err
 		case config.EndOffset != nil && batch.EndOffset() > *config.EndOffset:
 			return 0, fmt.Errorf("--end-offset is %d, inside a batch; use %d or %d", *config.EndOffset, batch.FirstOffset(), batch.EndOffset())
 		}
 		merged.acceptBatch(batch, holders)
-		for unproven = append(unproven, batch.Tip()); len(unproven) > 0 && unproven[0].Index <= merged.provenIndex; unproven = unproven[1:] {
+		for unproven = append(unproven, batch.LogPosition()); len(unproven) > 0 && unproven[0].Index <= merged.provenIndex; unproven = unproven[1:] {
 			provenEndOffset = unproven[0].EndOffset
 		}
 		if err := built.addBatch(batch, holders.findIntactObject()); err != nil {

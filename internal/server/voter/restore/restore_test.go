@@ -50,7 +50,7 @@ func TestLogOfSeveralWritesIsRestoredTwice(t *testing.T) {
 	requireRestoredLog(t, config, log)
 	_, restored, err := runRestore(t, config)
 	segmenttest.RequireNoError(t, err)
-	requireRestoredLog(t, Config{SourceDirectories: []string{restored}}, append(log, buildFirstBatch(segmenttest.GetTip(log), event.ClusterID{}, archive.Catalog{})))
+	requireRestoredLog(t, Config{SourceDirectories: []string{restored}}, append(log, buildFirstBatch(segmenttest.GetLogPosition(log), event.ClusterID{}, archive.Catalog{})))
 }
 
 func TestUnprovenTailIsKeptAndReported(t *testing.T) {
@@ -198,7 +198,7 @@ func TestRestoredDirectoryLeadsToItsSourcesObjects(t *testing.T) {
 	catalog := uploadLog(t, store, log, 5)
 	_, restored, err := runRestore(t, Config{Store: store})
 	segmenttest.RequireNoError(t, err)
-	first := buildFirstBatch(segmenttest.GetTip(log), event.ClusterID{}, catalog)
+	first := buildFirstBatch(segmenttest.GetLogPosition(log), event.ClusterID{}, catalog)
 	extended := extendLog([]event.Batch{first}, 2, 3, 99, "new")
 	applyWrite(t, restored, "a", extended[1:], raft.HardState{ClusterID: event.ClusterID{2}, Term: 2})
 	requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{restored}}, append(log, extended...))

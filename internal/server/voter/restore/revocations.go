@@ -55,5 +55,5 @@ func (s *selection) maySharePrefix(ctx context.Context, reader *archive.Reader, 
 	if err != nil {
 		return false, err
 	}
-	return reader.MayContainTip(ctx, histories, s.first)
+	return reader.MayContainLogPosition(ctx, histories, s.first)
 }

@@ -30,8 +30,8 @@ type selection struct {
 	// listings has every cluster in the archive, and catalog is the selected history there, if any.
 	listings map[event.ClusterID]archive.Listing
 	catalog  archive.Catalog
-	// first is the result of findFirstTip.
-	first event.Tip
+	// first is the result of findFirstLogPosition.
+	first event.LogPosition
 	// revocations has those of all copies that the restored log lacks so far.
 	revocations tokenstore.RevocationSet
 	// deniedKeys is Result.DeniedObjects.
@@ -60,7 +60,7 @@ func (s *selection) addDirectories(config Config) error {
 		if slices.ContainsFunc(s.opened, func(other *source) bool { return other.name == directory }) {
 			continue
 		}
-		survivor, err := voterstore.OpenSurvivor(vfs.OS, directory)
+		survivor, err := voterstore.OpenReadOnlyStore(vfs.OS, directory)
 		if err != nil {
 			return fmt.Errorf("--source: %w", err)
 		}

@@ -25,8 +25,8 @@ type source struct {
 	name        string
 	isPreferred bool
 	// survivor is nil for the archive.
-	survivor *voterstore.Survivor
-	last     event.Tip
+	survivor *voterstore.ReadOnlyStore
+	last     event.LogPosition
 	// recorded is what the directory's checkpoint says that the archive holds.
 	recorded archive.Catalog
 	// The copy's log is committed through commitIndex, and was once stored through syncedIndex.
@@ -53,7 +53,7 @@ type source struct {
 	damage, endDamage error
 }
 
-func newDirectorySource(directory string, survivor *voterstore.Survivor, revocations tokenstore.RevocationSet) *source {
+func newDirectorySource(directory string, survivor *voterstore.ReadOnlyStore, revocations tokenstore.RevocationSet) *source {
 	s := &source{name: directory, survivor: survivor, last: survivor.Last, commitIndex: survivor.CommitIndex, syncedIndex: survivor.SyncedIndex, revocations: revocations}
 	record, _ := archive.DecodeRecord(logstate.ListCheckpointEntries(vfs.OS, directory, survivor.ClusterID, archive.StateKey)) // An unreadable record covers nothing.
 	// The record outlasts lost segments.
@@ -94,7 +94,7 @@ func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archi
 		batch := remaining[0]
 		// The batches of newer extend the catalog, and are committed too.
 		if batch.Index() > s.last.Index {
-			s.last, s.commitIndex = batch.Tip(), batch.Index()
+			s.last, s.commitIndex = batch.LogPosition(), batch.Index()
 		}
 		remaining = remaining[1:]
 		return batch, nil, true
@@ -108,7 +108,7 @@ func (s *source) checkMove(batch event.Batch) error {
 		return nil
 	}
 	if s.movePosition == "" {
-		s.movePosition = fmt.Sprintf("offset %d, at %s", batch.FirstOffset(), batch.Tip().Timestamp.Time().Format(time.RFC3339))
+		s.movePosition = fmt.Sprintf("offset %d, at %s", batch.FirstOffset(), batch.LogPosition().Timestamp.Time().Format(time.RFC3339))
 	}
 	if batch.Term() <= s.directoryTerm {
 		return nil

@@ -106,7 +106,7 @@ func (t *target) maintainIndex() (err error) {
 }
 
 // appendBatches uses base and segmentBytes only in its first call.
-func (t *target) appendBatches(base event.Tip, segmentBytes int64, batches []event.Batch) (err error) {
+func (t *target) appendBatches(base event.LogPosition, segmentBytes int64, batches []event.Batch) (err error) {
 	if t.log == nil {
 		if t.log, err = voterstore.CreateRestoredLog(vfs.OS, t.directory, base, segmentBytes, drawSecret()); err != nil {
 			return err

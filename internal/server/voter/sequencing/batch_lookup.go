@@ -118,7 +118,7 @@ func (p *lookupPool) serveBatchJobs(ctx context.Context, queue *batchQueue) {
 		jobs := queue.takeNextBucket()
 		if jobs == nil {
 			notify.Wait(ctx, queue.wakeup)
-		} else if jobs = slices.DeleteFunc(jobs, p.completeFromCache); len(jobs) > 0 && (!isPaced || scheduler.WaitForTurn(ctx, step) == nil) {
+		} else if jobs = slices.DeleteFunc(jobs, p.completeFromCache); len(jobs) > 0 && (!isPaced || scheduler.WaitForBudget(ctx, step) == nil) {
 			workers.Go(func() error {
 				if batchBytes := p.runBatchJobs(ctx, queue, jobs); isPaced {
 					scheduler.CorrectCharge(step, max(batchBytes, minReadBytes))
@@ -149,7 +149,7 @@ func (p *lookupPool) runBatchJobs(ctx context.Context, queue *batchQueue, jobs [
 		if readErr = err; readErr != nil {
 			break
 		}
-		jobs = append(jobs, queue.takeJobsInRange(batches[0].FirstOffset(), feedplan.GetLastTip(batches).EndOffset)...)
+		jobs = append(jobs, queue.takeJobsInRange(batches[0].FirstOffset(), feedplan.GetLastLogPosition(batches).EndOffset)...)
 		jobs, batchBytes = p.completeJobs(ctx, batches, jobs), batchBytes+feedplan.CountBytes(batches)
 		release()
 	}

@@ -16,7 +16,7 @@ func TestOneBatchConfirmsAllJobsInItsRange(t *testing.T) {
 	for i := range appends {
 		appends[i], _ = event.NewAppend(fmt.Sprint(i), "", event.Event{Data: []byte("x")})
 	}
-	batch, queue := event.BuildBatch(event.Tip{}, 1, 0, 0, appends), batchQueue{wakeup: notify.NewSignal()}
+	batch, queue := event.BuildBatch(event.LogPosition{}, 1, 0, 0, appends), batchQueue{wakeup: notify.NewSignal()}
 	completedCount := 0
 	addJob := func(requestID string, offset event.Offset) {
 		complete := func(result dedup.Result, err error) {

@@ -16,7 +16,7 @@ import (
 // channelLog passes each batch to the indexer once and retains nothing.
 type channelLog chan event.Batch
 
-func (channelLog) Tip() event.Tip { return event.Tip{} }
+func (channelLog) LogPosition() event.LogPosition { return event.LogPosition{} }
 
 func (l channelLog) ReadBatches(ctx context.Context, _ event.Index, _ int) ([]event.Batch, error) {
 	select {
@@ -40,12 +40,12 @@ func BenchmarkAppend(b *testing.B) {
 	var pipeline *Pipeline
 	pipeline, _ = runPipeline(b, Config{FS: vfs.OS, IndexDirectory: b.TempDir(), Log: log, Propose: func(batch event.Batch) bool {
 		log <- batch
-		pipeline.ApplyControl(node.Control{Kind: node.ControlCommit, Tip: batch.Tip()})
+		pipeline.ApplyControl(node.Control{Kind: node.ControlCommit, LogPosition: batch.LogPosition()})
 		return true
 	}})
-	first := event.BuildBatch(event.Tip{}, 1, 0, 0, nil)
+	first := event.BuildBatch(event.LogPosition{}, 1, 0, 0, nil)
 	log <- first
-	pipeline.ApplyControl(node.Control{Kind: node.ControlLead, Tip: first.Tip()})
+	pipeline.ApplyControl(node.Control{Kind: node.ControlLead, LogPosition: first.LogPosition()})
 	payload := make([]byte, 522)
 	b.ReportAllocs()
 	b.ResetTimer()

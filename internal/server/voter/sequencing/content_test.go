@@ -42,9 +42,9 @@ func TestEventsWithEqualContentHashesConflict(t *testing.T) {
 	requireOutcomes("the sequencer")
 	for _, codec := range []event.Codec{event.CodecNone, event.CodecS2} {
 		original.RequestID, colliding.RequestID = codec.String(), codec.String()
-		draft := event.Draft{Term: voter.Tip().Term, Appends: []event.Append{newAppend("before-"+codec.String(), ""), original}}
+		draft := event.UnencodedBatch{Term: voter.LogPosition().Term, Appends: []event.Append{newAppend("before-"+codec.String(), ""), original}}
 		draft.Appends[0].Payload = make([]byte, 8192)
-		batch := draft.Encode(codec).AttachTo(voter.Tip())
+		batch := draft.Encode(codec).AttachTo(voter.LogPosition())
 		if batch.Codec() != codec {
 			t.Fatalf("the batch has codec %s, expected %s", batch.Codec(), codec)
 		}

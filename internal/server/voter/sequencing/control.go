@@ -33,7 +33,7 @@ func (p *Pipeline) SubmitFeatureLevel(term event.Term, level wire.FeatureLevel) 
 	p.records.queue.RequestFeatureLevel(term, level)
 }
 
-func (d *driver) BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.Draft {
+func (d *driver) BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.UnencodedBatch {
 	d.records.mutex.Lock()
 	defer d.records.mutex.Unlock()
 	return current.NextControlBatch(&d.records.queue, timestamp)

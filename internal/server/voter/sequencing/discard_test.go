@@ -16,8 +16,8 @@ func TestDiscardedIndexTakesNoSpaceAndStoresNothingTwice(t *testing.T) {
 		voter.becomeLeader()
 		voter.startAppend("id-1", "")
 		time.Sleep(time.Minute)
-		if names, err := disk.List(testDirectory); len(names) > 0 || err != nil || voter.IsIndexCurrent() || voter.Tip().EndOffset != 1000 {
-			t.Fatalf("the index has files %q with error %v, IsIndexCurrent is %t, and the log has %d events", names, err, voter.IsIndexCurrent(), voter.Tip().EndOffset)
+		if names, err := disk.List(testDirectory); len(names) > 0 || err != nil || voter.IsIndexCurrent() || voter.LogPosition().EndOffset != 1000 {
+			t.Fatalf("the index has files %q with error %v, IsIndexCurrent is %t, and the log has %d events", names, err, voter.IsIndexCurrent(), voter.LogPosition().EndOffset)
 		}
 		voter.ResumeIndexing()
 		time.Sleep(time.Minute)

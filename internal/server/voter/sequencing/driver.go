@@ -75,13 +75,13 @@ func (d *driver) proposeBatch() (hasProposed bool) {
 	return d.sequencing.ProposeBatch(clock.Now(), d.indexedOffset)
 }
 
-func (d *driver) StartTerm(tip event.Tip) {
-	d.proposer, d.term = newProposer(&d.config, d.inbox.wakeup, tip), tip.Term
-	d.index.CheckLeaderTip(tip)
+func (d *driver) StartTerm(logPosition event.LogPosition) {
+	d.proposer, d.term = newProposer(&d.config, d.inbox.wakeup, logPosition), logPosition.Term
+	d.index.CheckLeaderLogPosition(logPosition)
 	d.indexer.requestMaintenanceIfDue()
 }
 
-func (d *driver) StartProposal(draft *event.Draft) { d.proposer.startProposal(draft) }
+func (d *driver) StartProposal(draft *event.UnencodedBatch) { d.proposer.startProposal(draft) }
 
 func (d *driver) HasRejection() bool { return d.proposer.hasRejection() }
 
@@ -112,9 +112,9 @@ func (d *driver) StartDelivery(replies sequencer.Replies) {
 func (p *Pipeline) deliverAfterConfirmation(refusals sequencer.Replies, term event.Term) {
 	ctx, cancel := context.WithTimeout(context.Background(), refusalConfirmationTimeout)
 	defer cancel()
-	if tip, err := p.config.ConfirmCommit(ctx); err != nil {
+	if logPosition, err := p.config.ConfirmCommit(ctx); err != nil {
 		refusals.ReplaceErrors(err)
-	} else if tip.Term != term {
+	} else if logPosition.Term != term {
 		refusals.ReplaceErrors(sequencer.ErrNotLeader)
 	}
 	p.config.GroupReplies(refusals.Deliver)

@@ -11,7 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
 
-// FindRequest searches the log through Log.Tip() at the call. The caller confirms leadership
+// FindRequest searches the log through Log.LogPosition() at the call. The caller confirms leadership
 // with a quorum first. It fails with problem.NotLeader when the voter does not lead.
 func (p *Pipeline) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
 	return p.findRequest(ctx, requestID, nil)
@@ -26,7 +26,7 @@ func (p *Pipeline) findRequest(ctx context.Context, requestID string, expectedOf
 	if !p.inbox.isLeader() {
 		return event.Receipt{}, sequencer.ErrNotLeader
 	}
-	for endOffset := p.config.Log.Tip().EndOffset; ; {
+	for endOffset := p.config.Log.LogPosition().EndOffset; ; {
 		if err := p.waitUntilIndexed(ctx, endOffset); err != nil {
 			return event.Receipt{}, err
 		}

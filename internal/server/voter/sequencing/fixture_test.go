@@ -32,7 +32,7 @@ type fakeVoter struct {
 
 	mutex     sync.Mutex
 	batches   []event.Batch
-	committed event.Tip
+	committed event.LogPosition
 	// leaderTerm is 0 unless the voter leads.
 	leaderTerm    event.Term
 	hasLostQuorum bool
@@ -89,15 +89,15 @@ func (v *fakeVoter) runLocked(function func()) {
 	function()
 }
 
-func (v *fakeVoter) Tip() (tip event.Tip) {
-	v.runLocked(func() { tip = v.committed })
-	return tip
+func (v *fakeVoter) LogPosition() (logPosition event.LogPosition) {
+	v.runLocked(func() { logPosition = v.committed })
+	return logPosition
 }
 
 func (v *fakeVoter) ReadBatches(ctx context.Context, from event.Index, _ int) (batches []event.Batch, err error) {
 	for ctx.Err() == nil {
 		nextCommit := v.commits.Subscribe()
-		if v.Tip().Index >= from {
+		if v.LogPosition().Index >= from {
 			v.runLocked(func() { batches = v.batches[from-1 : v.committed.Index] })
 			return batches, nil
 		}
@@ -132,7 +132,7 @@ func (v *fakeVoter) ReadForLookup(ctx context.Context, from, end event.Offset) (
 
 // commitLocked replaces any uncommitted batches.
 func (v *fakeVoter) commitLocked(batch event.Batch) {
-	v.batches, v.committed = append(v.batches[:v.committed.Index], batch), batch.Tip()
+	v.batches, v.committed = append(v.batches[:v.committed.Index], batch), batch.LogPosition()
 	v.commits.Notify()
 }
 
@@ -142,26 +142,26 @@ func (v *fakeVoter) proposeBatch(batch event.Batch) bool {
 	switch {
 	case batch.Term() != v.leaderTerm:
 		return false
-	case !batch.Follows(v.batches[len(v.batches)-1].Tip()):
+	case !batch.Follows(v.batches[len(v.batches)-1].LogPosition()):
 		v.t.Errorf("batch %d does not extend the log", batch.Index())
 	case v.hasLostQuorum:
 		v.batches = append(v.batches, batch)
 	default:
 		v.commitLocked(batch)
-		v.ApplyControl(node.Control{Kind: node.ControlCommit, Tip: v.committed})
+		v.ApplyControl(node.Control{Kind: node.ControlCommit, LogPosition: v.committed})
 	}
 	return true
 }
 
-func (v *fakeVoter) confirmCommit(ctx context.Context) (event.Tip, error) {
+func (v *fakeVoter) confirmCommit(ctx context.Context) (event.LogPosition, error) {
 	for ctx.Err() == nil {
 		nextCommit, hasQuorum := v.commits.Subscribe(), false
 		if v.runLocked(func() { hasQuorum = !v.hasLostQuorum }); hasQuorum {
-			return v.Tip(), nil
+			return v.LogPosition(), nil
 		}
 		notify.Wait(ctx, nextCommit)
 	}
-	return event.Tip{}, problem.Errorf(problem.NoQuorum, "no majority confirmed the leader")
+	return event.LogPosition{}, problem.Errorf(problem.NoQuorum, "no majority confirmed the leader")
 }
 
 func (v *fakeVoter) becomeLeader() {
@@ -169,7 +169,7 @@ func (v *fakeVoter) becomeLeader() {
 		v.ApplyControl(node.Control{Kind: node.ControlStepDown})
 		v.leaderTerm, v.hasLostQuorum = v.committed.Term+1, false
 		v.commitLocked(event.BuildBatch(v.committed, v.leaderTerm, 0, 0, nil))
-		v.ApplyControl(node.Control{Kind: node.ControlLead, Tip: v.committed})
+		v.ApplyControl(node.Control{Kind: node.ControlLead, LogPosition: v.committed})
 	})
 }
 

@@ -69,7 +69,7 @@ func (x *indexer) insertNextBatches(ctx context.Context) {
 		notify.Sleep(ctx, readRetryDelay)
 		return
 	}
-	isCold, startTime := x.log.IsCold(x.index.Tip().EndOffset), time.Now()
+	isCold, startTime := x.log.IsCold(x.index.LogPosition().EndOffset), time.Now()
 	batches, err := x.log.ReadBatches(ctx, from, x.nextReadBytes)
 	if x.nextReadBytes = adaptReadBytes(x.nextReadBytes, time.Since(startTime)); !isCold || err != nil {
 		x.nextReadBytes = readBytes
@@ -136,6 +136,6 @@ func (x *indexer) waitForNextStep(ctx context.Context, backlog int) {
 		step.RequiredRate = math.Ldexp(backlogRate, min(backlog-2, maxRateDoublings))
 	}
 	if !x.isInsertBlocked.Load() {
-		_ = x.scheduler.WaitForTurn(ctx, step) // It fails only when ctx ends.
+		_ = x.scheduler.WaitForBudget(ctx, step) // It fails only when ctx ends.
 	}
 }

@@ -38,13 +38,13 @@ func TestRestartKeepsRequestIDs(t *testing.T) {
 	})
 }
 
-// The log is rolled back below the flushed index and refilled, to before or after the index's tip.
+// The log is rolled back below the flushed index and refilled, to before or after the index's log position.
 func TestIndexOfAnotherHistoryIsRebuiltBeforeSequencing(t *testing.T) {
 	for _, endOffset := range []int{600, 900} {
 		synctest.Test(t, func(t *testing.T) {
 			voter := newFlushedLeader(t, vfs.NewMemory())
 			voter.stopPipeline()
-			voter.committed = voter.batches[500].Tip()
+			voter.committed = voter.batches[500].LogPosition()
 			for offset := 500; offset < endOffset; offset++ {
 				voter.commitLocked(event.BuildBatch(voter.committed, 2, 0, 0, []event.Append{newAppend(fmt.Sprint("replacement-", offset), "")}))
 			}
@@ -71,7 +71,7 @@ func TestOneUnindexedBatchOfManyEventsIsCurrent(t *testing.T) {
 	voter := &fakeVoter{t: t, disk: vfs.NewMemory()}
 	pipeline, err := New(Config{FS: voter.disk, IndexDirectory: testDirectory, Log: voter})
 	requireNoError(t, err)
-	if voter.committed = (event.Tip{Index: 1, EndOffset: 2 * maxCurrentLagEvents}); !pipeline.IsIndexCurrent() {
+	if voter.committed = (event.LogPosition{Index: 1, EndOffset: 2 * maxCurrentLagEvents}); !pipeline.IsIndexCurrent() {
 		t.Fatal("an index that lacks one batch is not current")
 	}
 	if voter.committed.Index = 1000; pipeline.IsIndexCurrent() {
@@ -83,9 +83,9 @@ func TestOnlyAnIndexThatWasNeverCurrentIsRebuilding(t *testing.T) {
 	voter := &fakeVoter{t: t, disk: vfs.NewMemory()}
 	pipeline, err := New(Config{FS: voter.disk, IndexDirectory: testDirectory, Log: voter})
 	requireNoError(t, err)
-	distantTip := event.Tip{Index: 1000, EndOffset: 2 * maxCurrentLagEvents}
-	for step, tip := range []event.Tip{distantTip, {}, distantTip} {
-		if voter.committed = tip; pipeline.IsRebuildingIndex() != (step == 0) {
+	distantLogPosition := event.LogPosition{Index: 1000, EndOffset: 2 * maxCurrentLagEvents}
+	for step, logPosition := range []event.LogPosition{distantLogPosition, {}, distantLogPosition} {
+		if voter.committed = logPosition; pipeline.IsRebuildingIndex() != (step == 0) {
 			t.Errorf("IsRebuildingIndex is %t in step %d", step != 0, step)
 		}
 	}
@@ -95,9 +95,9 @@ func TestIndexIsRebuildingAfterACatchUpUntilItIsCurrent(t *testing.T) {
 	voter := &fakeVoter{t: t, disk: vfs.NewMemory()}
 	pipeline, err := New(Config{FS: voter.disk, IndexDirectory: testDirectory, Log: voter})
 	requireNoError(t, err)
-	distantTip := event.Tip{Index: 1000, EndOffset: 2 * maxCurrentLagEvents}
-	for step, tip := range []event.Tip{{}, distantTip, {}, distantTip} {
-		if voter.committed = tip; pipeline.IsRebuildingIndex() != (step == 1) {
+	distantLogPosition := event.LogPosition{Index: 1000, EndOffset: 2 * maxCurrentLagEvents}
+	for step, logPosition := range []event.LogPosition{{}, distantLogPosition, {}, distantLogPosition} {
+		if voter.committed = logPosition; pipeline.IsRebuildingIndex() != (step == 1) {
 			t.Errorf("IsRebuildingIndex is %t in step %d", step != 1, step)
 		}
 		if step == 0 {

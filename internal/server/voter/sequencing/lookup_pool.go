@@ -70,7 +70,7 @@ func (p *lookupPool) serveResends(ctx context.Context) {
 	for ctx.Err() == nil {
 		if jobs := p.resends.takeJobs(); len(jobs) == 0 {
 			notify.Wait(ctx, p.resends.wakeup)
-		} else if p.indexer.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassResendSearch, ByteCount: len(jobs) * searchBytes}) == nil {
+		} else if p.indexer.scheduler.WaitForBudget(ctx, background.Step{Class: background.ClassResendSearch, ByteCount: len(jobs) * searchBytes}) == nil {
 			for index := range jobs {
 				p.results.interceptResult(&jobs[index])
 			}
@@ -90,7 +90,7 @@ func (p *lookupPool) serveResults(ctx context.Context) {
 	for ctx.Err() == nil {
 		if results := p.results.takeResults(); len(results) == 0 {
 			notify.Wait(ctx, p.results.wakeup)
-		} else if p.indexer.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassResendReply, ByteCount: len(results) * searchBytes}) == nil {
+		} else if p.indexer.scheduler.WaitForBudget(ctx, background.Step{Class: background.ClassResendReply, ByteCount: len(results) * searchBytes}) == nil {
 			for _, queued := range results {
 				queued.deliver(queued.result, queued.err)
 			}

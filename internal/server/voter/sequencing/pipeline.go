@@ -33,7 +33,7 @@ import (
 
 // Log is the committed log.
 type Log interface {
-	Tip() event.Tip
+	LogPosition() event.LogPosition
 	// ReadBatches waits until from is committed, and returns at least that batch.
 	ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error)
 	// ReadForLookup returns the batch that holds the committed event at from, and any number of its
@@ -64,7 +64,7 @@ type Config struct {
 	// longer leads the batch's term; the batch then exists nowhere. It may call the Pipeline.
 	Propose func(event.Batch) bool
 	// ConfirmCommit is as in service.CommitConfirmer. It fails with problem.NotLeader or problem.NoQuorum unless the voter leads.
-	ConfirmCommit func(context.Context) (event.Tip, error)
+	ConfirmCommit func(context.Context) (event.LogPosition, error)
 	// SelectTimestamp returns the timestamp of a batch that follows one with logTime. It must not block.
 	SelectTimestamp func(now clock.Instant, logTime event.Timestamp) event.Timestamp
 	// GroupReplies must call deliver, which calls the callbacks of appends that ended together.
@@ -176,14 +176,14 @@ func (p *Pipeline) AppendInChain(request event.Append, position chain.Position, 
 	}
 }
 
-// ApplyControl takes the controls of node.Consensus in order. The batches through control.Tip are
+// ApplyControl takes the controls of node.Consensus in order. The batches through control.LogPosition are
 // already published to Log. It never blocks, and calls neither Propose nor a callback.
 func (p *Pipeline) ApplyControl(control node.Control) { p.inbox.addControl(control, false) }
 
 // IsIndexCurrent reports whether this voter could order appends without a long wait for its
 // index. A voter for which it is false should not campaign, and a leader should transfer.
 func (p *Pipeline) IsIndexCurrent() bool {
-	isCurrent := p.isIndexNearTip()
+	isCurrent := p.isIndexNearLogPosition()
 	p.indexer.wasCurrent.CompareAndSwap(false, isCurrent)
 	return isCurrent
 }
@@ -193,18 +193,18 @@ func (p *Pipeline) IsRebuildingIndex() bool {
 	return !p.IsIndexCurrent() && !p.indexer.wasCurrent.Load()
 }
 
-// ReportCatchUp states that Log lacks committed batches, so an index near its tip may still be far behind the cluster.
+// ReportCatchUp states that Log lacks committed batches, so an index near its log position may still be far behind the cluster.
 func (p *Pipeline) ReportCatchUp() { p.indexer.wasCurrent.Store(false) }
 
-func (p *Pipeline) isIndexNearTip() bool {
+func (p *Pipeline) isIndexNearLogPosition() bool {
 	if p.indexer.isSuspended.Load() {
 		return false
 	}
-	logTip, indexTip := p.config.Log.Tip(), p.index.Tip()
-	if logTip.Index <= indexTip.Index+maxTransientLagBatches && !p.indexer.isInsertBlocked.Load() {
+	logLogPosition, indexLogPosition := p.config.Log.LogPosition(), p.index.LogPosition()
+	if logLogPosition.Index <= indexLogPosition.Index+maxTransientLagBatches && !p.indexer.isInsertBlocked.Load() {
 		return true
 	}
-	return logTip.Index <= indexTip.Index+maxCurrentLagBatches && logTip.EndOffset <= indexTip.EndOffset+maxCurrentLagEvents
+	return logLogPosition.Index <= indexLogPosition.Index+maxCurrentLagBatches && logLogPosition.EndOffset <= indexLogPosition.EndOffset+maxCurrentLagEvents
 }
 
 // GetFirstUnindexedBatch returns dedup.Index.GetNextIndex.
@@ -225,7 +225,7 @@ func (p *Pipeline) FlushIndex() {
 // FlushIndexBeyond calls FlushIndex if the index has a batch after base. It does nothing while a flush is pending,
 // so that repeated calls do not use up the memory tables.
 func (p *Pipeline) FlushIndexBeyond(base event.Index) {
-	if p.index.Tip().Index > base && !p.index.IsMaintenanceDue() {
+	if p.index.LogPosition().Index > base && !p.index.IsMaintenanceDue() {
 		p.FlushIndex()
 	}
 }

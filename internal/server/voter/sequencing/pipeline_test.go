@@ -71,7 +71,7 @@ func TestBlockedProposeBoundsInbox(t *testing.T) {
 			return false
 		}})
 		voter := &fakeVoter{t: t, Pipeline: pipeline}
-		voter.ApplyControl(node.Control{Kind: node.ControlLead, Tip: event.Tip{Index: 1, Term: 1}})
+		voter.ApplyControl(node.Control{Kind: node.ControlLead, LogPosition: event.LogPosition{Index: 1, Term: 1}})
 		voter.startAppend("blocked", "")
 		synctest.Wait()
 		var unanswered sync.WaitGroup
@@ -171,7 +171,7 @@ func TestConcurrentChainsAreStoredOnceAndInOrderThroughFailovers(t *testing.T) {
 			})
 		}
 		group.Wait()
-		if endOffset := voter.Tip().EndOffset; endOffset != producerCount*chainCount*chainLength {
+		if endOffset := voter.LogPosition().EndOffset; endOffset != producerCount*chainCount*chainLength {
 			t.Fatalf("the log has %d events, expected %d", endOffset, producerCount*chainCount*chainLength)
 		}
 	})

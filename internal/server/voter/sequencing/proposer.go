@@ -15,27 +15,27 @@ type proposer struct {
 	// rejected is notified when rejectedCount rises.
 	rejected      notify.Signal
 	rejectedCount atomic.Int64
-	// lastTip receives the tip of the newest draft, once that was proposed or rejected.
-	lastTip chan event.Tip
+	// lastLogPosition receives the log position of the newest draft, once that was proposed or rejected.
+	lastLogPosition chan event.LogPosition
 }
 
-func newProposer(config *Config, rejected notify.Signal, tip event.Tip) *proposer {
-	p := &proposer{config: config, rejected: rejected, lastTip: make(chan event.Tip, 1)}
-	p.lastTip <- tip
+func newProposer(config *Config, rejected notify.Signal, logPosition event.LogPosition) *proposer {
+	p := &proposer{config: config, rejected: rejected, lastLogPosition: make(chan event.LogPosition, 1)}
+	p.lastLogPosition <- logPosition
 	return p
 }
 
-func (p *proposer) startProposal(draft *event.Draft) {
-	previousTip, ownTip := p.lastTip, make(chan event.Tip, 1)
-	p.lastTip = ownTip
+func (p *proposer) startProposal(draft *event.UnencodedBatch) {
+	previousLogPosition, ownLogPosition := p.lastLogPosition, make(chan event.LogPosition, 1)
+	p.lastLogPosition = ownLogPosition
 	go func() {
 		encoded := draft.Encode(p.config.Codec)
-		batch := encoded.AttachTo(<-previousTip)
+		batch := encoded.AttachTo(<-previousLogPosition)
 		if p.hasRejection() || !p.config.Propose(batch) {
 			p.rejectedCount.Add(1)
 			p.rejected.Notify()
 		}
-		ownTip <- batch.Tip()
+		ownLogPosition <- batch.LogPosition()
 	}()
 }
 
@@ -43,6 +43,6 @@ func (p *proposer) hasRejection() bool { return p.rejectedCount.Load() > 0 }
 
 // finishProposals waits for all drafts, and returns how many of the newest entered no log.
 func (p *proposer) finishProposals() (rejectedCount int) {
-	<-p.lastTip
+	<-p.lastLogPosition
 	return int(p.rejectedCount.Load())
 }

@@ -15,21 +15,21 @@ import (
 
 func TestProposerKeepsTheOrderOfDraftsAndStopsAtARejection(t *testing.T) {
 	const draftCount, acceptedCount = 20, 15
-	var tip event.Tip
+	var logPosition event.LogPosition
 	proposer := newProposer(&Config{Codec: event.CodecZstd, Propose: func(batch event.Batch) bool {
-		if !batch.Follows(tip) || batch.CommitIndex() != tip.Index {
-			t.Errorf("draft %d was proposed as batch %d after batch %d", batch.CommitIndex(), batch.Index(), tip.Index)
+		if !batch.Follows(logPosition) || batch.CommitIndex() != logPosition.Index {
+			t.Errorf("draft %d was proposed as batch %d after batch %d", batch.CommitIndex(), batch.Index(), logPosition.Index)
 		}
-		if tip.Index == acceptedCount {
+		if logPosition.Index == acceptedCount {
 			return false
 		}
-		tip = batch.Tip()
+		logPosition = batch.LogPosition()
 		return true
-	}}, notify.NewSignal(), event.Tip{})
+	}}, notify.NewSignal(), event.LogPosition{})
 	// Earlier drafts are larger, so their encoding ends later.
 	for index := range event.Index(draftCount) {
 		request := event.Append{RequestID: "a", EventCount: 1, Payload: make([]byte, event.MaxAppendBytes>>index)}
-		proposer.startProposal(&event.Draft{CommitIndex: index, Appends: []event.Append{request}})
+		proposer.startProposal(&event.UnencodedBatch{CommitIndex: index, Appends: []event.Append{request}})
 	}
 	if actual := proposer.finishProposals(); actual != draftCount-acceptedCount {
 		t.Errorf("%d drafts were rejected, expected %d", actual, draftCount-acceptedCount)

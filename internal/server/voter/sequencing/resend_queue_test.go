@@ -48,7 +48,7 @@ func TestOnlyLookupsOfOldAppendsWaitForTheScheduler(t *testing.T) {
 		voter.fillArchive()
 		scheduler, startTime := voter.config.Scheduler, time.Now()
 		scheduler.ObserveCommit(clock.Now(), background.Commit{HasEvents: true})
-		scheduler.ReserveTurn(background.Step{Class: background.ClassResendRead, ByteCount: 1 << 40})
+		scheduler.ReserveStep(background.Step{Class: background.ClassResendRead, ByteCount: 1 << 40})
 		resend := voter.startAppend("7", "")
 		voter.requireReceipt(fmt.Sprint(archivedEventCount), archivedEventCount, true)
 		voter.requireReceipt("new", archivedEventCount+1, false)

@@ -35,7 +35,7 @@ func RequireNoError(t T, err error) {
 func NewRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 
 // BuildBatch returns a batch with one event for each element of data. Timestamps repeat in threes.
-func BuildBatch(previous event.Tip, term event.Term, commitIndex event.Index, data ...[]byte) event.Batch {
+func BuildBatch(previous event.LogPosition, term event.Term, commitIndex event.Index, data ...[]byte) event.Batch {
 	appends := make([]event.Append, len(data))
 	for i := range appends {
 		request, err := event.NewAppend(fmt.Sprint(term, previous.Index, i), "", event.Event{Data: data[i]})
@@ -53,23 +53,23 @@ func BuildBatch(previous event.Tip, term event.Term, commitIndex event.Index, da
 func ExtendLog(log []event.Batch, term event.Term, count int, commitLag event.Index) []event.Batch {
 	log = slices.Clone(log)
 	for range count {
-		tip := GetTip(log)
-		random := NewRandom(uint64(tip.Index))
+		logPosition := GetLogPosition(log)
+		random := NewRandom(uint64(logPosition.Index))
 		data := make([][]byte, random.IntN(4))
 		for i := range data {
 			data[i] = bytes.Repeat([]byte{'x'}, random.IntN(200))
 		}
-		log = append(log, BuildBatch(tip, term, tip.Index-min(tip.Index, commitLag), data...))
+		log = append(log, BuildBatch(logPosition, term, logPosition.Index-min(logPosition.Index, commitLag), data...))
 	}
 	return log
 }
 
-// GetTip describes the last of batches, or the empty log.
-func GetTip(batches []event.Batch) event.Tip {
+// GetLogPosition describes the last of batches, or the empty log.
+func GetLogPosition(batches []event.Batch) event.LogPosition {
 	if len(batches) == 0 {
-		return event.Tip{}
+		return event.LogPosition{}
 	}
-	return batches[len(batches)-1].Tip()
+	return batches[len(batches)-1].LogPosition()
 }
 
 // AreEqual reports whether two lists hold the same batches.
@@ -81,7 +81,7 @@ func AreEqual(first, second []event.Batch) bool {
 func RequireStored(t T, reader Reader, expected []event.Batch) {
 	t.Helper()
 	for len(expected) > 0 {
-		batches, err := reader.Read(expected[0].Index(), GetTip(expected).Index, 4096)
+		batches, err := reader.Read(expected[0].Index(), GetLogPosition(expected).Index, 4096)
 		if err != nil || len(batches) == 0 || len(batches) > len(expected) || !AreEqual(batches, expected[:len(batches)]) {
 			t.Fatalf("Read(%d) returned %d batches that are not the expected ones, and error %v", expected[0].Index(), len(batches), err)
 		}

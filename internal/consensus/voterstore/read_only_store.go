@@ -14,8 +14,8 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-// Survivor is the data directory of a stopped voter, locked and open only for reading.
-type Survivor struct {
+// ReadOnlyStore is the data directory of a stopped voter, locked and open only for reading.
+type ReadOnlyStore struct {
 	*segment.Salvager
 	io.Closer
 	// Name, VoterCount and Term are zero unless a state file is intact.
@@ -28,9 +28,9 @@ type Survivor struct {
 	IncompleteReason string
 }
 
-// OpenSurvivor tolerates damage to any file. A restored directory that has not joined a cluster
+// OpenReadOnlyStore tolerates damage to any file. A restored directory that has not joined a cluster
 // reports the ID of its source.
-func OpenSurvivor(fileSystem vfs.FS, dataDirectory string) (_ *Survivor, err error) {
+func OpenReadOnlyStore(fileSystem vfs.FS, dataDirectory string) (_ *ReadOnlyStore, err error) {
 	lock, err := lockDataDirectory(fileSystem, dataDirectory)
 	if err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func OpenSurvivor(fileSystem vfs.FS, dataDirectory string) (_ *Survivor, err err
 	log.ClusterID = cmp.Or(log.ClusterID, restored.source)
 	syncedIndex, _ := readSyncedIndex(fileSystem, dataDirectory, &state) // An unreadable file proves nothing.
 	// These files outlast a lost end of the log.
-	log.SyncedIndex = max(log.SyncedIndex, syncedIndex, restored.tip.Index, findCheckpointIndex(fileSystem, dataDirectory, log.ClusterID, log.Last))
+	log.SyncedIndex = max(log.SyncedIndex, syncedIndex, restored.logPosition.Index, findCheckpointIndex(fileSystem, dataDirectory, log.ClusterID, log.Last))
 	addresses := map[string]string{}
 	for id, incarnation := range state.hardState.Vector {
 		if id < len(state.voterNames) && incarnation.Address != "" {
@@ -70,13 +70,13 @@ func OpenSurvivor(fileSystem vfs.FS, dataDirectory string) (_ *Survivor, err err
 		return nil, err
 	}
 	isRetained := filepath.Base(filepath.Dir(filepath.Clean(dataDirectory))) == retainedDirectoryName
-	return &Survivor{
+	return &ReadOnlyStore{
 		Salvager: log, Closer: lock, Name: state.name, VoterCount: len(state.voterNames), Term: state.hardState.Term, Addresses: addresses,
 		IncompleteReason: findIncompleteReason(log, names, syncedIndex, isRetained),
 	}, nil
 }
 
-// findIncompleteReason returns Survivor.IncompleteReason. names are the data directory's entries, and syncedIndex is the result of readSyncedIndex.
+// findIncompleteReason returns ReadOnlyStore.IncompleteReason. names are the data directory's entries, and syncedIndex is the result of readSyncedIndex.
 func findIncompleteReason(log *segment.Salvager, names []string, syncedIndex event.Index, isRetained bool) string {
 	switch {
 	case log.IsTruncated:

@@ -23,7 +23,7 @@ func silenceThird(t *testing.T, prepare func(*process)) (w *network, failed []*p
 	return w, failed
 }
 
-func TestCensusResultsSavePackets(t *testing.T) {
+func TestFullProbeResultsSavePackets(t *testing.T) {
 	t.Parallel()
 	measureRate := func(level wire.FeatureLevel) float64 {
 		w, failed := silenceThird(t, func(p *process) { p.SetFeatureLevel(level) })
@@ -37,8 +37,8 @@ func TestCensusResultsSavePackets(t *testing.T) {
 	}
 }
 
-// A bitmap that was applied to another roster would spare failed members, and omit live ones.
-func TestCensusIgnoresTheResultOfAnotherRoster(t *testing.T) {
+// A bitmap that was applied to another member list would spare failed members, and omit live ones.
+func TestFullProbeIgnoresTheResultOfAnotherMemberList(t *testing.T) {
 	t.Parallel()
 	w, failed := silenceThird(t, func(p *process) {
 		p.addPeer(record{Profile: getTestProfile(maxRaceProcesses + p.index), state: stateLeft})
@@ -46,12 +46,12 @@ func TestCensusIgnoresTheResultOfAnotherRoster(t *testing.T) {
 	w.runUntilListed(5*time.Second, 1, stateDead, failed...)
 }
 
-func TestCensusOutlivesItsRequesters(t *testing.T) {
+func TestFullProbeOutlivesItsRequesters(t *testing.T) {
 	t.Parallel()
 	w, failed := silenceThird(t, func(*process) {})
 	w.lossRate = 0.05
 	w.runFor(1500 * time.Millisecond)
-	requesters := slices.DeleteFunc(w.listRunning(), func(p *process) bool { return p.census.pingTarget != censusRequest })
+	requesters := slices.DeleteFunc(w.listRunning(), func(p *process) bool { return p.fullProbe.pingTarget != fullProbeRequest })
 	if len(requesters) == 0 {
 		t.Fatal("no member has requested a census")
 	}

@@ -9,15 +9,15 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-func (w *network) hasRunningCensus() bool {
-	return slices.ContainsFunc(w.listRunning(), func(p *process) bool { return p.census.stage == stageCensus })
+func (w *network) hasRunningFullProbe() bool {
+	return slices.ContainsFunc(w.listRunning(), func(p *process) bool { return p.fullProbe.stage == stageFullProbe })
 }
 
-// requireNoCensus runs for duration, and fails the test if any member takes a census.
-func (w *network) requireNoCensus(duration time.Duration) {
+// requireNoFullProbe runs for duration, and fails the test if any member takes a full probe.
+func (w *network) requireNoFullProbe(duration time.Duration) {
 	w.t.Helper()
 	for end := w.now.Add(duration); w.now < end; w.runFor(roundInterval) {
-		if w.hasRunningCensus() {
+		if w.hasRunningFullProbe() {
 			w.t.Fatalf("a census runs at %v, expected none", w.now.Sub(0))
 		}
 	}
@@ -68,12 +68,12 @@ func TestMassPauseOfThreeSecondsKillsNobody(t *testing.T) {
 	for _, p := range w.processes[40:] {
 		w.pauseProcess(p, starvationCycle)
 	}
-	w.runUntil("a census runs", 2*time.Second, w.hasRunningCensus)
+	w.runUntil("a census runs", 2*time.Second, w.hasRunningFullProbe)
 	w.runFor(10 * time.Second)
 	w.runUntil("views converge", 0, w.isConverged)
 }
 
-func TestCensusSparesStarvedMembers(t *testing.T) {
+func TestFullProbeSparesStarvedMembers(t *testing.T) {
 	t.Parallel()
 	w := newCluster(t, maxRaceProcesses)
 	starved := w.processes[10]
@@ -88,20 +88,20 @@ func TestCensusSparesStarvedMembers(t *testing.T) {
 	w.runUntil("views converge", 10*time.Second, func() bool { return !starved.isPaused && w.isConverged() })
 }
 
-func TestCensusKillsNobodyBehindABrokenPath(t *testing.T) {
+func TestFullProbeKillsNobodyBehindABrokenPath(t *testing.T) {
 	t.Parallel()
 	t.Run("relays reach both groups", func(t *testing.T) {
 		w := newCluster(t, 60)
 		w.isCut = func(from, to *process) bool { return min(from.index, to.index) < 15 && max(from.index, to.index) >= 45 }
-		w.runUntil("a census runs", 10*time.Second, w.hasRunningCensus)
+		w.runUntil("a census runs", 10*time.Second, w.hasRunningFullProbe)
 		w.runFor(time.Minute)
 	})
 	t.Run("the members that answered over TCP are then reported", func(t *testing.T) {
 		w := newCluster(t, 60)
 		w.adjustDatagram = dropDatagrams(func(from, to *process) bool { return (from.index < 20) != (to.index < 20) })
 		taker := w.processes[10]
-		w.runUntil("members answer over TCP", 10*time.Second, func() bool { return len(taker.census.indirectlyHeard) >= reachabilityCheckCount })
-		for _, m := range taker.census.indirectlyHeard {
+		w.runUntil("members answer over TCP", 10*time.Second, func() bool { return len(taker.fullProbe.indirectlyHeard) >= reachabilityCheckCount })
+		for _, m := range taker.fullProbe.indirectlyHeard {
 			taker.ReportImpairment(w.now, m.Name, service.ImpairmentUDPBlocked, evidencePeerUDPBlocked)
 		}
 		w.runFor(5 * time.Second)
@@ -109,21 +109,21 @@ func TestCensusKillsNobodyBehindABrokenPath(t *testing.T) {
 	t.Run("only TCP crosses", func(t *testing.T) {
 		w := newCluster(t, 60)
 		w.adjustDatagram = dropDatagrams(func(from, to *process) bool { return (from.index < 20) != (to.index < 20) })
-		w.runUntil("a census runs", 10*time.Second, w.hasRunningCensus)
+		w.runUntil("a census runs", 10*time.Second, w.hasRunningFullProbe)
 		w.runFor(time.Minute)
 	})
 }
 
-func TestLossStarvationAndJoinsStartNoCensus(t *testing.T) {
+func TestLossStarvationAndJoinsStartNoFullProbe(t *testing.T) {
 	t.Parallel()
 	w := newCluster(t, 100)
 	w.lossRate = 0.05
 	for range 200 {
 		w.addProcess()
 	}
-	w.requireNoCensus(10 * time.Second)
+	w.requireNoFullProbe(10 * time.Second)
 	for _, p := range w.processes[100:115] {
 		w.repeatPauses(p, time.Minute, func() time.Duration { return starvationCycle })
 	}
-	w.requireNoCensus(*faultDuration)
+	w.requireNoFullProbe(*faultDuration)
 }

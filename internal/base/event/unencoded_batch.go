@@ -11,8 +11,8 @@ import (
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
-// Draft is the content of a batch before it is encoded.
-type Draft struct {
+// UnencodedBatch is the content of a batch before it is encoded.
+type UnencodedBatch struct {
 	Term        Term
 	CommitIndex Index
 	Timestamp   Timestamp
@@ -28,7 +28,7 @@ type Draft struct {
 // DetachedBatch is an encoded batch that lacks the header fields which depend on its predecessor.
 type DetachedBatch []byte
 
-// encodeBuffers is the reusable memory of Draft.Encode.
+// encodeBuffers is the reusable memory of UnencodedBatch.Encode.
 type encodeBuffers struct {
 	// prefix is the header and the directory.
 	prefix, writerRuns, payloads, block []byte
@@ -39,15 +39,15 @@ type encodeBuffers struct {
 var encodeBufferPool = sync.Pool{New: func() any { return new(encodeBuffers) }}
 
 // BuildBatch encodes the uncompressed batch that follows previous.
-func BuildBatch(previous Tip, term Term, commitIndex Index, timestamp Timestamp, appends []Append) Batch {
-	draft := Draft{Term: term, CommitIndex: commitIndex, Timestamp: timestamp, Appends: appends}
+func BuildBatch(previous LogPosition, term Term, commitIndex Index, timestamp Timestamp, appends []Append) Batch {
+	draft := UnencodedBatch{Term: term, CommitIndex: commitIndex, Timestamp: timestamp, Appends: appends}
 	return draft.Encode(CodecNone).AttachTo(previous)
 }
 
 // Encode does all the work that is proportional to the batch's size. It needs no other batch,
 // so consecutive drafts can be encoded in parallel. Payloads that codec does not shrink are
 // stored uncompressed.
-func (d *Draft) Encode(codec Codec) DetachedBatch {
+func (d *UnencodedBatch) Encode(codec Codec) DetachedBatch {
 	maxLength, payloadBytes, eventCount := BatchHeaderBytes, 0, 0
 	for i := range d.Appends {
 		maxLength += d.Appends[i].Size()
@@ -100,7 +100,7 @@ func (b *encodeBuffers) compressPayloads(codec Codec, appends []Append) bool {
 
 // AttachTo completes the header in place, so that the batch follows previous. The timestamp is
 // raised to previous's if it is lower.
-func (detached DetachedBatch) AttachTo(previous Tip) Batch {
+func (detached DetachedBatch) AttachTo(previous LogPosition) Batch {
 	batch, order := Batch(detached), binary.LittleEndian
 	order.PutUint64(batch[indexField:], uint64(previous.Index+1))
 	order.PutUint64(batch[firstOffsetField:], uint64(previous.EndOffset))

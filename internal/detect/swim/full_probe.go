@@ -11,60 +11,60 @@ import (
 )
 
 // After a mass failure, many members have lost their observers, most gossip goes to the dead, and
-// the verdicts need dozens of packets. Each survivor therefore takes a census: it pings every member,
+// the verdicts need dozens of packets. Each survivor therefore takes a full probe: it pings every member,
 // and lists as dead those that stay silent for as long as an observer would require.
 //
-// A census costs several packets for each silent member, so it starts only if a random sample shows a mass
+// A full probe costs several packets for each silent member, so it starts only if a random sample shows a mass
 // failure, or if the samples of two other members have. See journal/gossip-mass-failure.md.
-// censusRequest is the target of a ping whose sender's sample has shown a mass failure.
+// fullProbeRequest is the target of a ping whose sender's sample has shown a mass failure.
 // Version 1 ignores that field.
-const censusRequest = "census"
+const fullProbeRequest = "census"
 
-type censusStage uint8
+type fullProbeStage uint8
 
 const (
-	stageIdle censusStage = iota
+	stageIdle fullProbeStage = iota
 	stageSample
-	stageCensus
+	stageFullProbe
 )
 
-type census struct {
-	stage censusStage
+type fullProbe struct {
+	stage fullProbeStage
 	// startedAt and elapsedRounds refer to the stage.
 	startedAt     clock.Instant
 	elapsedRounds int
 	sample        []*member
-	// pingTarget is censusRequest or empty.
+	// pingTarget is fullProbeRequest or empty.
 	pingTarget string
 	// indirectlyHeard has the members that answered through a relay or over TCP while they were silent.
 	indirectlyHeard []*member
 	lateAnswerCount int
-	// roster is nil until a result is sent or received.
-	roster *roster
+	// memberList is nil until a result is sent or received.
+	memberList *memberList
 	// resultExpiry ends the reduced pings that the last result allows.
 	resultExpiry clock.Instant
 
-	lastRequester          *member
-	lastRequestedAt        clock.Instant
-	nextSample, nextCensus clock.Instant
-	delay                  time.Duration
+	lastRequester             *member
+	lastRequestedAt           clock.Instant
+	nextSample, nextFullProbe clock.Instant
+	delay                     time.Duration
 }
 
-func (c *census) startStage(now clock.Instant, stage censusStage, pingTarget string) {
+func (c *fullProbe) startStage(now clock.Instant, stage fullProbeStage, pingTarget string) {
 	c.stage, c.startedAt, c.elapsedRounds, c.pingTarget, c.indirectlyHeard, c.sample = stage, now, 0, pingTarget, nil, nil
-	c.lateAnswerCount, c.roster, c.resultExpiry = 0, nil, 0
+	c.lateAnswerCount, c.memberList, c.resultExpiry = 0, nil, 0
 }
 
 // discardSilence follows a pause of this node. Each silent member then gets two more pings.
-func (c *census) discardSilence() {
-	if c.elapsedRounds = min(c.elapsedRounds, censusVerdictRounds-2*censusPingRounds); c.stage == stageSample {
+func (c *fullProbe) discardSilence() {
+	if c.elapsedRounds = min(c.elapsedRounds, fullProbeVerdictRounds-2*fullProbePingRounds); c.stage == stageSample {
 		c.stage = stageIdle
 	}
 }
 
-func (n *Node) isSuspectedByCensus(m *member) bool {
-	return n.census.stage == stageCensus && n.census.elapsedRounds > censusSuspectRounds && m != n.self &&
-		!n.hasAnsweredCensus(m) && len(n.listSilent([]*member{m})) > 0
+func (n *Node) isSuspectedByFullProbe(m *member) bool {
+	return n.fullProbe.stage == stageFullProbe && n.fullProbe.elapsedRounds > fullProbeSuspectRounds && m != n.self &&
+		!n.hasAnsweredFullProbe(m) && len(n.listSilent([]*member{m})) > 0
 }
 
 // listSilent excludes the members that are known to miss pings while they live. Their observers judge them.
@@ -77,16 +77,16 @@ func (n *Node) listSilent(members []*member) []*member {
 		excused[s.member] = excused[s.member] || n.now < s.graceEnd
 	}
 	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool {
-		return n.hasAnsweredCensus(m) || !m.listedState.isLive() || excused[m]
+		return n.hasAnsweredFullProbe(m) || !m.listedState.isLive() || excused[m]
 	})
 }
 
 // isMassFailure adds the recent deaths to silentCount, because observers report most killed members
-// within a second and leave only a few to the census.
+// within a second and leave only a few to the full probe.
 func (n *Node) isMassFailure(silentCount, minPercent int) bool {
 	deathCount := 0
 	for _, m := range n.departedPeers.members {
-		if m.state == stateDead && m.changedAt >= n.census.startedAt.Add(-tickInterval) {
+		if m.state == stateDead && m.changedAt >= n.fullProbe.startedAt.Add(-tickInterval) {
 			deathCount++
 		}
 	}
@@ -103,7 +103,7 @@ func (n *Node) hasFailedSubjects() bool {
 		isExpected := s.hasHeartbeat && !n.isLagging(s.member)
 		isUnanswered := n.isAccusing(s.member) ||
 			slices.ContainsFunc(n.probes, func(p *probe) bool { return p.target == s.member && n.now.Sub(p.startedAt) >= minDelay })
-		hasFailed := s.member.countAccusations(reasonConnectionRefused) > 0 || isExpected && isUnanswered
+		hasFailed := s.member.countSuspicionReports(reasonConnectionRefused) > 0 || isExpected && isUnanswered
 		if hasFailed || isExpected && n.now.Sub(s.silenceStart) >= tickInterval+minDelay {
 			hasFailure, count = hasFailure || hasFailed, count+1
 		}
@@ -111,113 +111,113 @@ func (n *Node) hasFailedSubjects() bool {
 	return hasFailure && count >= 2
 }
 
-// mayStartCensus is false after any sign of a saturated host, whose members' censuses would starve them all.
-func (n *Node) mayStartCensus() bool {
+// mayStartFullProbe is false after any sign of a saturated host, whose members' censuses would starve them all.
+func (n *Node) mayStartFullProbe() bool {
 	isHostBusy := bits.OnesCount8(n.selfCheck.lateTicks) >= minPausedTickCount
-	return n.now >= max(n.census.nextCensus, n.lastPauseEnd.Add(tickInterval)) && !isHostBusy && !n.isStarvationCommon()
+	return n.now >= max(n.fullProbe.nextFullProbe, n.lastPauseEnd.Add(tickInterval)) && !isHostBusy && !n.isStarvationCommon()
 }
 
-// observeCensusAnswer precedes the update of sender.heardAt. The sequence of a census's ping is its send time.
-func (n *Node) observeCensusAnswer(sender *member, ack *packet) {
-	c, sendTime := &n.census, clock.Instant(ack.sequence)
-	if c.stage == stageCensus && !n.hasAnsweredCensus(sender) && sendTime >= c.startedAt && n.now.Sub(sendTime) >= lateAnswerDelay {
+// observeFullProbeAnswer precedes the update of sender.heardAt. The sequence of a full probe's ping is its send time.
+func (n *Node) observeFullProbeAnswer(sender *member, ack *packet) {
+	c, sendTime := &n.fullProbe, clock.Instant(ack.sequence)
+	if c.stage == stageFullProbe && !n.hasAnsweredFullProbe(sender) && sendTime >= c.startedAt && n.now.Sub(sendTime) >= lateAnswerDelay {
 		c.lateAnswerCount++
 	}
 }
 
-func (n *Node) handleCensusRequest(requester *member) {
-	c := &n.census
-	if requester != c.lastRequester && n.now < c.lastRequestedAt.Add(censusRequestLifetime) && c.lastRequester != nil &&
-		c.stage != stageCensus && n.mayStartCensus() {
-		if c.startStage(n.now, stageCensus, ""); n.featureLevel < wire.FeatureLevel2 {
+func (n *Node) handleFullProbeRequest(requester *member) {
+	c := &n.fullProbe
+	if requester != c.lastRequester && n.now < c.lastRequestedAt.Add(fullProbeRequestLifetime) && c.lastRequester != nil &&
+		c.stage != stageFullProbe && n.mayStartFullProbe() {
+		if c.startStage(n.now, stageFullProbe, ""); n.featureLevel < wire.FeatureLevel2 {
 			c.endResultWait()
 		}
 	}
 	c.lastRequester, c.lastRequestedAt = requester, n.now
 }
 
-func (n *Node) advanceCensus() {
-	c := &n.census
-	if c.stage == stageIdle && n.now >= c.nextSample && n.mayStartCensus() && n.hasFailedSubjects() {
+func (n *Node) advanceFullProbe() {
+	c := &n.fullProbe
+	if c.stage == stageIdle && n.now >= c.nextSample && n.mayStartFullProbe() && n.hasFailedSubjects() {
 		c.startStage(n.now, stageSample, "")
 		c.sample = n.livePeers.sampleMembers(n.random, sampleSize, nil)
 	}
 	if c.stage == stageSample {
 		n.advanceSample()
 	}
-	if c.stage == stageCensus {
-		n.advanceFullCensus()
+	if c.stage == stageFullProbe {
+		n.advanceFullFullProbe()
 	}
 	c.elapsedRounds++
 }
 
 func (n *Node) advanceSample() {
-	c := &n.census
+	c := &n.fullProbe
 	silent := n.listSilent(c.sample)
 	switch {
 	case !n.isMassFailure(len(silent)*len(n.livePeers.members)/max(1, len(c.sample)), minSampleSilentPercent):
 		c.stage, c.nextSample = stageIdle, n.now.Add(2*tickInterval)
 	case time.Duration(c.elapsedRounds)*roundInterval >= n.roundTrips.GetTimeout() && !n.hasBacklog:
-		c.startStage(n.now, stageCensus, censusRequest)
+		c.startStage(n.now, stageFullProbe, fullProbeRequest)
 		c.endResultWait()
 	case c.elapsedRounds%samplePingRounds == 0:
 		n.multicastPacket(silent, packet{kind: kindPing})
 	}
 }
 
-func (n *Node) advanceFullCensus() {
-	c := &n.census
+func (n *Node) advanceFullFullProbe() {
+	c := &n.fullProbe
 	silent := n.listSilent(n.livePeers.members)
 	// A node that hears nobody is itself the likely fault.
-	isIsolated := c.elapsedRounds >= censusSuspectRounds && !slices.ContainsFunc(n.livePeers.members, n.hasAnsweredCensus)
+	isIsolated := c.elapsedRounds >= fullProbeSuspectRounds && !slices.ContainsFunc(n.livePeers.members, n.hasAnsweredFullProbe)
 	// Until all pings are sent, packet loss also makes a member answer only indirectly.
-	isDue := c.elapsedRounds >= censusVerdictRounds && !n.hasBacklog
+	isDue := c.elapsedRounds >= fullProbeVerdictRounds && !n.hasBacklog
 	// An indirect answer still counts if its member has since been reported as impaired.
-	isPathBroken := isDue && len(slices.DeleteFunc(slices.Clone(c.indirectlyHeard), n.hasAnsweredCensus)) >= decisiveIndirectAnswers
+	isPathBroken := isDue && len(slices.DeleteFunc(slices.Clone(c.indirectlyHeard), n.hasAnsweredFullProbe)) >= decisiveIndirectAnswers
 	isStarvation := n.isStarvationCommon() || c.lateAnswerCount >= minSilentCount && c.lateAnswerCount*maxSilentPerLateAnswer >= len(silent)
 	switch {
-	case len(silent) == 0 || isIsolated || isPathBroken || isStarvation || !n.isMassFailure(len(silent), minCensusSilentPercent):
-		if n.now > c.nextCensus.Add(censusBackoff.Max) {
+	case len(silent) == 0 || isIsolated || isPathBroken || isStarvation || !n.isMassFailure(len(silent), minFullProbeSilentPercent):
+		if n.now > c.nextFullProbe.Add(fullProbeBackoff.Max) {
 			c.delay = 0
 		}
-		c.delay = censusBackoff.GetDelay(c.delay)
-		c.stage, c.nextCensus = stageIdle, n.now.Add(c.delay)
+		c.delay = fullProbeBackoff.GetDelay(c.delay)
+		c.stage, c.nextFullProbe = stageIdle, n.now.Add(c.delay)
 	case isDue:
 		// Every survivor reaches these verdicts by itself, so they are not gossiped.
 		for _, m := range slices.DeleteFunc(silent, func(m *member) bool { return slices.Contains(c.indirectlyHeard, m) }) {
 			verdict := m.record
 			verdict.state = stateDead
-			verdict.addAccusation(accusation{accuser: n.self.Name, reason: reasonProbeFailed})
+			verdict.addSuspicionReport(suspicionReport{accuser: n.self.Name, reason: reasonProbeFailed})
 			n.mergeRecord(verdict, sourceLocal)
 		}
 		c.stage, c.delay = stageIdle, 0
 	default:
-		if c.elapsedRounds == censusSuspectRounds {
+		if c.elapsedRounds == fullProbeSuspectRounds {
 			n.checkReachability(silent)
 		}
-		n.multicastPacket(slices.DeleteFunc(silent, func(m *member) bool { return !n.isCensusPingDue(m) }),
+		n.multicastPacket(slices.DeleteFunc(silent, func(m *member) bool { return !n.isFullProbePingDue(m) }),
 			packet{kind: kindPing, sequence: uint64(n.now), target: c.pingTarget})
 	}
-	if c.pingTarget == censusRequest && (c.stage == stageIdle || c.elapsedRounds >= resultRound && (c.elapsedRounds-resultRound)%censusPingRounds == 0) {
-		n.sendCensusResult()
+	if c.pingTarget == fullProbeRequest && (c.stage == stageIdle || c.elapsedRounds >= resultRound && (c.elapsedRounds-resultRound)%fullProbePingRounds == 0) {
+		n.sendFullProbeResult()
 	}
 }
 
-func (n *Node) isCensusPingDue(m *member) bool {
-	hash, round := m.nameHash^n.self.nameHash, n.census.elapsedRounds
+func (n *Node) isFullProbePingDue(m *member) bool {
+	hash, round := m.nameHash^n.self.nameHash, n.fullProbe.elapsedRounds
 	switch {
-	case n.now < n.census.resultExpiry && round < lastPingsRound:
+	case n.now < n.fullProbe.resultExpiry && round < lastPingsRound:
 		return int(hash%(lastPingsRound-resultWaitRounds)) == round-resultWaitRounds
-	case round < censusStartRounds:
+	case round < fullProbeStartRounds:
 		return int(hash%firstPingRounds) == round-resultWaitRounds
 	}
-	return int(hash%censusPingRounds) == round%censusPingRounds
+	return int(hash%fullProbePingRounds) == round%fullProbePingRounds
 }
 
-func (n *Node) hasAnsweredCensus(m *member) bool { return m.heardAt >= n.census.startedAt }
+func (n *Node) hasAnsweredFullProbe(m *member) bool { return m.heardAt >= n.fullProbe.startedAt }
 
 func (n *Node) checkReachability(silent []*member) {
-	relays := slices.DeleteFunc(slices.Clone(n.livePeers.members), func(m *member) bool { return !n.hasAnsweredCensus(m) })
+	relays := slices.DeleteFunc(slices.Clone(n.livePeers.members), func(m *member) bool { return !n.hasAnsweredFullProbe(m) })
 	for _, index := range n.random.Perm(len(silent))[:min(len(silent), reachabilityCheckCount)] {
 		target := silent[index]
 		n.random.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
@@ -228,7 +228,7 @@ func (n *Node) checkReachability(silent []*member) {
 
 // observeIndirectAnswer follows an answer of m that came through a relay or over TCP.
 func (n *Node) observeIndirectAnswer(m *member) {
-	if m != nil && n.isSuspectedByCensus(m) {
-		n.census.indirectlyHeard = appendDistinct(n.census.indirectlyHeard, m)
+	if m != nil && n.isSuspectedByFullProbe(m) {
+		n.fullProbe.indirectlyHeard = appendDistinct(n.fullProbe.indirectlyHeard, m)
 	}
 }

@@ -37,8 +37,8 @@ func TestLimitedTokenGetsNoRequestIDOfAnotherTopic(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if removeForbiddenTipAppend(page.Selection, grant); page.Selection.TipAppend.RequestID != test.expected {
-			t.Errorf("a read of %s with the topics %v got %+v, expected the request ID %q", test.topic, test.permittedTopics, page.Selection.TipAppend, test.expected)
+		if removeForbiddenLogPositionAppend(page.Selection, grant); page.Selection.LogPositionAppend.RequestID != test.expected {
+			t.Errorf("a read of %s with the topics %v got %+v, expected the request ID %q", test.topic, test.permittedTopics, page.Selection.LogPositionAppend, test.expected)
 		}
 	}
 }

@@ -1,0 +1,7 @@
+package uplink
+
+import "testing"
+
+func FuzzDecodeLogPosition(f *testing.F) {
+	fuzzCodec(f, encodeLogPosition, decodeLogPosition, exampleLogPosition)
+}

@@ -1,5 +1,0 @@
-package uplink
-
-import "testing"
-
-func FuzzDecodeTip(f *testing.F) { fuzzCodec(f, encodeTip, decodeTip, exampleTip) }
