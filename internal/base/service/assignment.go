@@ -1,0 +1,110 @@
+package service
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// DirectoryID identifies one data directory of a voter. It is random, and a file-level copy gets another. Zero means none.
+type DirectoryID uint64
+
+func (id DirectoryID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// MarshalText writes 16 hexadecimal digits.
+func (id DirectoryID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (id *DirectoryID) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseUint(string(text), 16, 64)
+	*id = DirectoryID(value)
+	return err
+}
+
+// VoterAssignment names the owner of one of the cluster's voter slots.
+type VoterAssignment struct {
+	// Generation rises with every change of the slot's assignment.
+	Generation uint32 `json:"generation"`
+	Name       string `json:"name"`
+	// DirectoryID is zero below wire.FeatureLevel4, and where the assignment is known only from an incarnation.
+	DirectoryID DirectoryID `json:"directory_id,omitempty"`
+	// Address is the advertised text, so a new IP address of a host name is no change.
+	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
+}
+
+// GetEndpoint returns the name and address of the slot's owner.
+func (a VoterAssignment) GetEndpoint() Endpoint { return Endpoint{Name: a.Name, Address: a.Address} }
+
+// Encode writes:
+//
+//	generation u32 | name bytes | directory ID u64 | address bytes | zone bytes
+func (a VoterAssignment) Encode(encoder *wire.Encoder) {
+	encoder.PutUint32(a.Generation)
+	encoder.PutString(a.Name)
+	encoder.PutUint64(uint64(a.DirectoryID))
+	encoder.PutString(a.Address)
+	encoder.PutString(a.Zone)
+}
+
+// DecodeVoterAssignment reads what VoterAssignment.Encode wrote.
+func DecodeVoterAssignment(decoder *wire.Decoder) VoterAssignment {
+	return VoterAssignment{
+		Generation: decoder.ReadUint32(), Name: decoder.ReadString(), DirectoryID: DirectoryID(decoder.ReadUint64()),
+		Address: decoder.ReadString(), Zone: decoder.ReadString(),
+	}
+}
+
+// VoterAssignments is indexed by slot. A cluster's slot count never changes. Values are immutable.
+type VoterAssignments []VoterAssignment
+
+// Encode writes:
+//
+//	slot count uvarint | assignments
+func (s VoterAssignments) Encode(encoder *wire.Encoder) {
+	encoder.PutUvarint(uint64(len(s)))
+	for _, assignment := range s {
+		assignment.Encode(encoder)
+	}
+}
+
+// DecodeVoterAssignments reads what VoterAssignments.Encode wrote.
+func DecodeVoterAssignments(decoder *wire.Decoder) (assignments VoterAssignments) {
+	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+		assignments = append(assignments, DecodeVoterAssignment(decoder))
+	}
+	return assignments
+}
+
+// Merge returns the assignment with the highest generation of each slot. Equal generations differ only below
+// wire.FeatureLevel4, and stated then wins. A statement with another slot count is ignored, unless s is empty.
+func (s VoterAssignments) Merge(stated VoterAssignments) VoterAssignments {
+	if len(s) == 0 {
+		return stated
+	}
+	if len(stated) != len(s) {
+		return s
+	}
+	merged := slices.Clone(s)
+	for slot, assignment := range stated {
+		if assignment.Generation >= merged[slot].Generation {
+			merged[slot] = assignment
+		}
+	}
+	return merged
+}
+
+// FindSlot returns the slot whose owner has name, or -1.
+func (s VoterAssignments) FindSlot(name string) int {
+	return slices.IndexFunc(s, func(assignment VoterAssignment) bool { return assignment.Name == name })
+}
+
+// ListEndpoints returns the owners in the order of their slots.
+func (s VoterAssignments) ListEndpoints() (endpoints []Endpoint) {
+	for _, assignment := range s {
+		endpoints = append(endpoints, assignment.GetEndpoint())
+	}
+	return endpoints
+}
