@@ -9,8 +9,10 @@ const (
 	FeatureLevel1 FeatureLevel = 1
 	// FeatureLevel2 permits the formats of release v0.2.0.
 	FeatureLevel2 FeatureLevel = 2
-	// FeatureLevel3 permits the formats of the release after v0.2.0.
+	// FeatureLevel3 permits the formats of release v0.3.0.
 	FeatureLevel3 FeatureLevel = 3
+	// FeatureLevel4 permits the formats of the release after v0.3.0.
+	FeatureLevel4 FeatureLevel = 4
 
 	// MaxFeatureLevel is the highest level that this binary can read.
 	MaxFeatureLevel = FeatureLevel(CurrentVersion)

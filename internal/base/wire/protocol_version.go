@@ -11,12 +11,14 @@ const (
 	Version1 Version = 1
 	// Version2 is the protocol of release v0.2.0.
 	Version2 Version = 2
-	// Version3 is the protocol of the release after v0.2.0.
+	// Version3 is the protocol of release v0.3.0.
 	Version3 Version = 3
+	// Version4 is the protocol of the release after v0.3.0.
+	Version4 Version = 4
 
 	// OldestVersion and CurrentVersion bound the versions that this binary implements.
 	OldestVersion  = Version1
-	CurrentVersion = Version3
+	CurrentVersion = Version4
 )
 
 // VersionRange is an inclusive range of wire versions.

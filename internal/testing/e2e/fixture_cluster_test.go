@@ -32,7 +32,11 @@ var fixtureCommands = map[string][]string{
 	"events.jsonl": {"read", "--format", "jsonl"},
 	"cursors.json": {"cursors", "--json"},
 	"tokens.json":  {"token", "list", "--json"},
+	topicsOutput:   {"topics", "--json"},
 }
+
+// topicsOutput is in the fixtures from v0.3.0 on.
+const topicsOutput = "topics.json"
 
 // adminTokenRecord is not compared: a fixture holds no private key, so each run has new credentials.
 var adminTokenRecord = regexp.MustCompile(`\{[^{}]*"name":"admin"[^{}]*\},`)
@@ -80,6 +84,9 @@ func (f *fixture) requireSavedOutputs(cluster kafkaCluster, outputDirectory stri
 	f.t.Helper()
 	for name, arguments := range fixtureCommands {
 		expected, err := os.ReadFile(filepath.Join(f.config.Directory, outputDirectory, name))
+		if name == topicsOutput && os.IsNotExist(err) {
+			continue
+		}
 		requireNoError(f.t, err)
 		actual := cluster.runCommand(arguments...)
 		if len(expected) == 0 || !includesJSON(decodeJSONValues(f.t, actual), decodeJSONValues(f.t, string(expected))) {

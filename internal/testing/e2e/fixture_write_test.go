@@ -107,4 +107,23 @@ func appendEveryKindOfData(t *testing.T, cluster kafkaCluster, name string) {
 	requireNoError(t, kafka.ProduceSync(ctx, kgo.KeyStringRecord("key", "kafka")).FirstErr())
 	requireNoError(t, kafka.CommitRecords(ctx, pollRecords(t, kafka, 2)...))
 	kafka.Close()
+
+	appendTopicData(t, cluster, name)
+}
+
+// appendTopicData creates a topic with native and Kafka events, a group that has read them, and a token that is limited to it.
+func appendTopicData(t *testing.T, cluster kafkaCluster, name string) {
+	ctx, topic := newWaitContext(t), name+"-scans"
+	_, err := cluster.native.CreateTopic(ctx, topic, 3)
+	requireNoError(t, err)
+	_, err = cluster.native.Append(ctx, name+":topics",
+		client.Event{Topic: topic, Key: []byte("parcel-1")}, client.Event{Topic: topic, Key: []byte("parcel-2")}, client.Event{Topic: name + "-automatic"})
+	requireNoError(t, err)
+	cluster.runCommand("token", "create", "--name", name+"-limited", "--scope", "append,read", "--topics", topic, "--request-id-prefix", name+"/",
+		"--cursor-prefix", name, "--output", filepath.Join(t.TempDir(), "token"))
+
+	kafka := cluster.newFranzClient(kgo.DefaultProduceTopic(topic), kgo.ConsumeTopics(topic), kgo.ConsumerGroup(name+"-readers"), kgo.DisableAutoCommit())
+	requireNoError(t, kafka.ProduceSync(ctx, kgo.KeyStringRecord("parcel-3", "first"), kgo.KeyStringRecord("parcel-4", "second")).FirstErr())
+	requireNoError(t, kafka.CommitRecords(ctx, pollRecords(t, kafka, 4)...))
+	kafka.Close()
 }

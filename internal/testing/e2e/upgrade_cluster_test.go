@@ -16,10 +16,11 @@ import (
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
-// releasedCommits has v0.1.0 and v0.2.0, by their highest feature level.
+// releasedCommits has the releases, by their highest feature level.
 var releasedCommits = map[wire.FeatureLevel]string{
 	wire.FeatureLevel1: "f52c558e4fdc67936682cfe38405ec7b8f56a308",
 	wire.FeatureLevel2: "698a258e8045232ec994c157975503f541a70e34",
+	wire.FeatureLevel3: "781a78538eaa4a2f9fe9fa89616c1c7c76771a84",
 }
 
 // buildReleasedBinary returns the path of a binary that is built from the release of level.

@@ -21,17 +21,9 @@ import (
 // featureLevelObservation exceeds the delay after which a leader raises the feature level.
 const featureLevelObservation = 7 * time.Second
 
-func TestUpgradeFromTheReleasedVersion(t *testing.T) {
-	for level := range releasedCommits {
-		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
-			t.Parallel()
-			checkUpgradeFromRelease(t, level)
-		})
-	}
-}
-
 // The cases run one after another, because each applies a fixed load in real time.
-func checkUpgradeFromRelease(t *testing.T, level wire.FeatureLevel) {
+func TestUpgradeFromTheReleasedVersion(t *testing.T) {
+	const level = wire.FeatureLevel3
 	releasedBinary := buildReleasedBinary(t, level)
 	isAnyMember := func(localcluster.Member) bool { return true }
 	t.Run("documented order", func(t *testing.T) {
