@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -24,7 +25,7 @@ func TestNewClusterHasTheHighestFeatureLevelAndKeepsIt(t *testing.T) {
 	for _, name := range cluster.ListMembers().ListNames() {
 		cluster.requireMaxFeatureLevel(name)
 	}
-	requireNoError(t, checkContains(cluster.runCommand("status"), "The feature level is 3."))
+	requireNoError(t, checkContains(cluster.runCommand("status"), fmt.Sprintf("The feature level is %d.", wire.MaxFeatureLevel)))
 
 	// The batch that set the level is then only in the archive, so the new disk gets it from a checkpoint.
 	offset := cluster.archiveEvent("first")
