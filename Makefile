@@ -1,17 +1,19 @@
-# CONTRIBUTING.md describes these targets. The checks themselves are in .ci/run.
+# CONTRIBUTING.md describes these targets.
 .PHONY: build check test lint ci
 
 build:
-	go build -o bin/ ./cmd/...
+	go build -o bin/ ./cmd/quorlog ./cmd/quorlog-chaos
 
 check:
-	.ci/run vet unit_tests
+	! gofmt -l . | grep .
+	go vet -tags integration ./...
+	go test -timeout 30m $$(go list ./... | grep -v '/e2e$$')
 
 test:
-	.ci/run unit_tests e2e_tests
+	go test -timeout 1h ./...
 
 lint:
-	.ci/run vet lint
+	.ci/run '^(vet|lint)$$'
 
 ci:
 	.ci/run

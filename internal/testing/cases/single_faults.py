@@ -2,7 +2,7 @@
 """Steps: under load, one fault at a time lasts until every member that still reaches a majority, directly or through a voter, has served
 each kind of request, or for 14 s. The fault is then healed, and the cluster must recover before the next.
 Expected: those members serve all requests during the fault, and the record breaks no promise.
-Settings: those of random_faults.py, and SCENARIOS, a list of names."""
+Settings: those of random_faults.py, SCENARIOS, a list of names, and SHARD, as INDEX/COUNT."""
 import contextlib
 import http.client
 import json
@@ -157,7 +157,8 @@ class SingleFaults(Run):
         self.authorization = {"Authorization": "Bearer " + Path("credentials/admin/token").read_text().strip()} if self.admin_flags else {}
         self.unavailable = []
         time.sleep(5)
-        for name in os.environ.get("SCENARIOS", "").split() or list(self.list_scenarios(self.voters[0])):
+        shard_index, shard_count = map(int, os.environ.get("SHARD", "0/1").split("/"))
+        for name in (os.environ.get("SCENARIOS", "").split() or list(self.list_scenarios(self.voters[0])))[shard_index::shard_count]:
             self.run_scenario(name)
         self.problems += [f"requests failed during {name}" for name in self.unavailable]
 

@@ -3,6 +3,7 @@ package chaos
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -71,6 +72,9 @@ func (r *Result) evaluateTargets(targets []Target) {
 	for _, target := range targets {
 		measured := r.getFigure(target.Name)
 		r.Targets = append(r.Targets, TargetResult{Target: target, Measured: measured, IsMet: target.measureExcess(measured) <= 0})
+		if target.isEnforced() && measured > target.Max {
+			r.Failures = append(r.Failures, fmt.Sprintf("%s is %v, expected %v", target.Name, measured, target))
+		}
 	}
 }
 

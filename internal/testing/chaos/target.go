@@ -3,6 +3,7 @@ package chaos
 import (
 	"fmt"
 	"math"
+	"strings"
 )
 
 // Target is the range in which a named figure should lie. An open end is infinite.
@@ -43,6 +44,11 @@ func (t Target) measureExcess(value Figure) Figure {
 		return excess
 	}
 	return Figure(math.Inf(1))
+}
+
+// isEnforced reports whether a figure above Max fails every run. Such counts, unlike times, do not depend on the machine's speed.
+func (t Target) isEnforced() bool {
+	return strings.HasSuffix(t.Name, figureElections) || t.Name == figureFailed || t.Name == figureFalseDeaths
 }
 
 // TargetResult is a Target beside its measured figure.

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bufio"
+	"cmp"
+	_ "embed"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -30,14 +32,25 @@ var failedSeedPattern = regexp.MustCompile(`-first-seed (\d+) -seeds 1: at [^:]*
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range slices.Concat(plantedBugs, plantedNodeBugs) {
 		runWithMutant(t, bug, "sim", func(t *testing.T, binaryPath string) {
-			scriptName, seedReport := findDetectingTest(t, binaryPath, "-test.skip=TestSeeds|TestEqualSeeds|TestPlantedBugs"), ""
-			if scriptName == "" || *measuresSeeds {
+			var scriptName, seedReport string
+			switch detector := getRecordedDetector(bug.name); detector {
+			case "":
+			case "TestSeeds":
+				seedReport = findDetectingSeed(t, binaryPath)
+			default:
+				scriptName = findDetectingTest(t, binaryPath, "-test.run=^"+detector+"$")
+			}
+			if scriptName == "" && seedReport == "" {
+				scriptName = findDetectingTest(t, binaryPath, "-test.skip=TestSeeds|TestEqualSeeds|TestPlantedBugs")
+			}
+			if seedReport == "" && (scriptName == "" || *measuresSeeds) {
 				seedReport = findDetectingSeed(t, binaryPath)
 			}
 			if scriptName == "" && seedReport == "" {
 				t.Fatalf("no script and none of %d seeds violated a safety check", *seedCount)
 			}
-			t.Logf("seed: %s; script: %s", seedReport, scriptName)
+			testName, _, _ := strings.Cut(cmp.Or(scriptName, "TestSeeds"), "/")
+			t.Logf("seed: %s; script: %s; detector: %s %s", seedReport, scriptName, bug.name, testName)
 		})
 	}
 	runWithMutant(t, plantedFailoverRace, "sim", func(t *testing.T, binaryPath string) {
@@ -52,6 +65,20 @@ func TestPlantedBugs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// recordedDetectors has a line with a bug's name and the test that detected it, as TestPlantedBugs logs them. That test runs first.
+//
+//go:embed testdata/detectors.txt
+var recordedDetectors string
+
+func getRecordedDetector(bugName string) string {
+	for line := range strings.Lines(recordedDetectors) {
+		if testName, isMatch := strings.CutPrefix(line, bugName+" "); isMatch {
+			return strings.TrimSpace(testName)
+		}
+	}
+	return ""
 }
 
 // runWithMutant calls check, in a subtest, with the test binary of packageName that has bug.
