@@ -75,7 +75,7 @@ func (c *connection) joinRun(pending *pendingBatch) error {
 
 // getDeclaredRecordCount returns the batch's length if later overlap checks need it, and otherwise 0.
 func (c *connection) getDeclaredRecordCount(pending *pendingBatch) int {
-	if c.hasSoftwareName || pending.run.hasSplitBatch || pending.recordCount > event.MaxKafkaAppendEvents {
+	if !c.client.quirks.has(quirkRebuildsRetries) || pending.run.hasSplitBatch || pending.recordCount > event.MaxKafkaAppendEvents {
 		return 0
 	}
 	return pending.recordCount
@@ -203,7 +203,7 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 		}
 		appendBytes += len(current.Payload) + appendOverheadBytes
 	}
-	if err = run.checkOrder(c.acknowledgedEnds); !c.hasSoftwareName {
+	if err = run.checkOrder(c.acknowledgedEnds); c.client.quirks.has(quirkRebuildsRetries) {
 		err = c.repartitions.filterRefusal(pending, err)
 	}
 	if err != nil {

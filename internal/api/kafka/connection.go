@@ -40,18 +40,13 @@ type connection struct {
 	login        login
 	producerRuns map[runKey]*producerRun
 	repartitions repartitionDetector
-	// hasSoftwareName means that the client has sent a version of ApiVersions with that field.
-	hasSoftwareName bool
+	client       clientFingerprint
 	// lastArrivalTime is that of the previous request, or of the connection.
 	lastArrivalTime time.Time
 
 	// These fields belong to the responder.
 	historyWarning sync.Once
 	fetcher        fetcher
-	// softwareName is what the client library calls itself in ApiVersions, or empty.
-	softwareName string
-	// isKafkaJSSeed is true from an ApiVersions of kafkaJSAPIVersionsVersion until the next Metadata.
-	isKafkaJSSeed bool
 	// isRedirected makes the next request close the connection. sarama's ListTopics then fails, and kafka-python selects another broker.
 	isRedirected bool
 	// isSetUp is true from the first request that is neither version negotiation nor login.

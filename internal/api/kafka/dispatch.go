@@ -21,11 +21,7 @@ type api struct {
 	start                  startFunc
 }
 
-const (
-	maxAPIVersionsVersion = 4
-	// minSoftwareNameVersion is the first ApiVersions in which a client names its software.
-	minSoftwareNameVersion = 3
-)
+const maxAPIVersionsVersion = 4
 
 // apis has all but ApiVersions. Produce lists versions that only get an error,
 // because librdkafka otherwise turns compression off. Later versions of Produce and the
@@ -60,9 +56,9 @@ var apis = map[kmsg.Key]api{
 
 // dispatchRequest fails for an API or version that is not advertised. A Kafka broker also closes the connection then.
 func (c *connection) dispatchRequest(ctx context.Context, received *request) (respondFunc, error) {
+	c.client.addRequest(received)
 	if received.key == kmsg.ApiVersions {
-		c.hasSoftwareName = c.hasSoftwareName || received.version >= minSoftwareNameVersion
-		return func(context.Context) (kmsg.Response, error) { return c.listAPIVersions(received), nil }, nil
+		return func(context.Context) (kmsg.Response, error) { return listAPIVersions(received), nil }, nil
 	}
 	selected, exists := apis[received.key]
 	if !exists || received.version < selected.minVersion || received.version > selected.maxVersion {
@@ -80,16 +76,12 @@ func (c *connection) dispatchRequest(ctx context.Context, received *request) (re
 }
 
 // listAPIVersions tells a newer client, in version 0, only which version to ask with. It then names its software.
-func (c *connection) listAPIVersions(received *request) kmsg.Response {
+func listAPIVersions(received *request) kmsg.Response {
 	response := kmsg.NewPtrApiVersionsResponse()
 	response.ApiKeys = []kmsg.ApiVersionsResponseApiKey{{ApiKey: kmsg.ApiVersions.Int16(), MaxVersion: maxAPIVersionsVersion}}
 	if received.version < 0 || received.version > maxAPIVersionsVersion {
 		received.version, response.ErrorCode = 0, kerr.UnsupportedVersion.Code
 		return response
-	}
-	c.isKafkaJSSeed = received.version == kafkaJSAPIVersionsVersion
-	if body := (kmsg.ApiVersionsRequest{Version: received.version}); body.ReadFrom(received.body) == nil {
-		c.softwareName = body.ClientSoftwareName
 	}
 	for _, key := range slices.Sorted(maps.Keys(apis)) {
 		response.ApiKeys = append(response.ApiKeys, kmsg.ApiVersionsResponseApiKey{ApiKey: key.Int16(), MinVersion: apis[key].minVersion, MaxVersion: apis[key].maxVersion})

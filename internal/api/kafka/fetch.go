@@ -17,9 +17,6 @@ import (
 // minRedirectVersion is the first Fetch with a preferred read replica.
 const minRedirectVersion = 11
 
-// kafkaJSFetchVersion is the highest Fetch of kafkajs, which names no software.
-const kafkaJSFetchVersion = 11
-
 type fetchResult = kmsg.FetchResponseTopicPartition
 
 func (c *connection) serveFetch(ctx context.Context, received *request, body *kmsg.FetchRequest) kmsg.Response {
@@ -58,7 +55,7 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 				opened.redirectTime, result.PreferredReadReplica, query.wait = now, FollowerNodeID, 0
 			} else {
 				isSequential := opened.seekTo(event.Offset(requested.FetchOffset), int(min(body.MaxBytes, requested.PartitionMaxBytes)))
-				opened.acceptsGap, query.hasSeek = acceptsEmptyBatch(body.Version, requested), query.hasSeek || !isSequential
+				opened.acceptsGap, query.hasSeek = received.quirks.acceptsEmptyBatch(requested), query.hasSeek || !isSequential
 				query.streams, query.isSequential, servedResults = append(query.streams, opened), query.isSequential || isSequential, append(servedResults, result)
 			}
 		}
@@ -75,15 +72,8 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 	return response
 }
 
-// acceptsEmptyBatch excludes segmentio/kafka-go, which returns to offset 1 after such a batch. The other clients
-// of its version send a leader epoch, or -1 as the log start offset.
-func acceptsEmptyBatch(version int16, requested kmsg.FetchRequestTopicPartition) bool {
-	isKafkaGo := version == kafkaGoFetchVersion && requested.CurrentLeaderEpoch < 0 && requested.LogStartOffset == 0
-	return version >= minEmptyBatchVersion && !isKafkaGo
-}
-
 func (c *connection) checkFetch(received *request, requested kmsg.FetchRequestTopicPartition) error {
-	if _, err := c.checkLeaderEpoch(c.getFetchEpoch(requested)); err != nil {
+	if _, err := c.checkLeaderEpoch(getFetchEpoch(received, requested)); err != nil {
 		return err
 	}
 	if requested.FetchOffset < 0 {
@@ -104,9 +94,7 @@ func (c *connection) answerFetch(ctx context.Context, received *request, query f
 		if len(current.batches) == 0 {
 			// An empty batch moves the consumer past a long gap, which no member then scans again.
 			if nextOffset := min(current.scanOffset, getMinEndOffset(topic, c.fetcher.endOffset)); nextOffset > current.fetchOffset && current.acceptsGap {
-				// librdkafka takes an empty batch for a truncated response unless it is a control batch. aiokafka, which
-				// names no software, requires a record in a control batch.
-				result.RecordBatches = kafkarecord.EncodeGap(nextOffset, query.leaderEpoch, c.softwareName != "")
+				result.RecordBatches = kafkarecord.EncodeGap(nextOffset, query.leaderEpoch, !received.quirks.has(quirkRejectsEmptyControlBatch))
 			}
 		} else if first := current.batches[0]; responseBytes == 0 || responseBytes+len(first.Bytes) <= query.maxBytes {
 			result.RecordBatches, responseBytes = current.takeBatch(), responseBytes+len(first.Bytes)
@@ -169,7 +157,7 @@ func (c *connection) failFetch(received *request, err error, results ...*fetchRe
 	}
 	for _, result := range results {
 		if len(gateways) > 0 {
-			result.PreferredReadReplica = c.convertNodeID(gateways[0].NodeID)
+			result.PreferredReadReplica = received.quirks.convertNodeID(gateways[0].NodeID)
 		} else {
 			result.ErrorCode = received.reportError(readErrors, err)
 		}
@@ -180,8 +168,7 @@ func (c *connection) mayRedirectToFollower(received *request) bool {
 	if c.Role == service.RoleFollower || received.version < minRedirectVersion {
 		return false
 	}
-	// kafkajs would stay with a paused or partitioned follower for minutes; see kafkaJSMetadataVersion.
-	if received.version == kafkaJSFetchVersion && c.softwareName == "" {
+	if received.quirks.has(quirkKeepsReadReplica) {
 		return false
 	}
 	// A single gateway could not move the consumer from a failed follower; see selectGateways.

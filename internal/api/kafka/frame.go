@@ -28,6 +28,7 @@ type request struct {
 	isFlexible    bool
 	correlationID int32
 	clientID      string
+	quirks        quirkSet
 	// isBare marks a SASL message without a header. Its answer is an empty frame, or none after an error.
 	isBare bool
 	// produce is the body of a Produce, and body that of any other request.
@@ -47,8 +48,6 @@ type request struct {
 	// hasAwaitedCommit lets the batches of a Produce share one wait in checkOverlap.
 	hasAwaitedCommit bool
 	overlapBudget    lookupBudget
-	// isSeedMetadata marks the first Metadata that kafkajs sends to a bootstrap server, from which it takes only the brokers.
-	isSeedMetadata bool
 	// hasStaleTopics means that the list of topics for a Metadata may be incomplete.
 	hasStaleTopics bool
 	// namesNewTopic means that a Metadata names a topic that is not in metadataDelay.knownTopics.

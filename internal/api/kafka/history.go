@@ -34,14 +34,10 @@ func (s *server) checkLeaderEpoch(clientEpoch int32) (int32, error) {
 	return epoch, nil
 }
 
-// kafkaPythonSoftwareName identifies kafka-python, whose Metadata is older than minTrustedEpochVersion.
-const kafkaPythonSoftwareName = "kafka-python"
-
-// getFetchEpoch returns the epoch that a consumer tracks, or -1. librdkafka, whose bindings have many software names,
-// sends 0 for the epoch -1 of its Metadata, so a fenced Fetch would repeat for ever. checkPosition still applies to it.
-func (c *connection) getFetchEpoch(requested kmsg.FetchRequestTopicPartition) int32 {
-	tracksEpoch := c.softwareName == "" || c.softwareName == franzSoftwareName || c.softwareName == kafkaPythonSoftwareName
-	if requested.CurrentLeaderEpoch == 0 && !tracksEpoch {
+// getFetchEpoch returns the epoch that a consumer tracks, or -1. With quirkSendsEpochZero a fenced Fetch would
+// repeat for ever. checkPosition still applies to such a consumer.
+func getFetchEpoch(received *request, requested kmsg.FetchRequestTopicPartition) int32 {
+	if requested.CurrentLeaderEpoch == 0 && received.quirks.has(quirkSendsEpochZero) {
 		return -1
 	}
 	return requested.CurrentLeaderEpoch

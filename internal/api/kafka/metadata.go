@@ -10,25 +10,8 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-// kafkaJSMetadataVersion identifies kafkajs, which keeps a preferred replica for 5 minutes whatever
-// happens to the leader. It restarts its consumer only if that replica is listed and refuses connections.
-// Only a gateway of an earlier release gives it such a replica.
-const kafkaJSMetadataVersion = 6
-
-// kafkaJSAPIVersionsVersion is the ApiVersions of kafkajs, which sends that request only to a bootstrap server.
-const kafkaJSAPIVersionsVersion = 2
-
-const (
-	// minTrustedEpochVersion is the first Metadata whose leader epochs Java and librdkafka trust. Here those
-	// neither follow the leader nor always increase, so such a client could stay with a failed gateway.
-	minTrustedEpochVersion = 9
-	// franzSoftwareName identifies franz-go, which follows any change of the leader, and detects a restore by its epoch.
-	franzSoftwareName = "kgo"
-)
-
 // serveMetadata names the client's own gateway as the leader of every partition, and all its other brokers as replicas.
 func (c *connection) serveMetadata(ctx context.Context, received *request, body *kmsg.MetadataRequest) kmsg.Response {
-	received.isSeedMetadata, c.isKafkaJSSeed = c.isKafkaJSSeed && received.version == kafkaJSMetadataVersion, false
 	topics := c.findRequestedTopics(ctx, received, body)
 	response, template := c.describeBrokers(received)
 	response.AuthorizedOperations = clusterOperations.encodeOperations(received.grant, body.IncludeClusterAuthorizedOperations)
@@ -78,7 +61,7 @@ func (c *connection) describeBrokers(received *request) (*kmsg.MetadataResponse,
 	clusterID := c.Backend.HistoryGuard.FindClusterID()
 	response, template := kmsg.NewPtrMetadataResponse(), kmsg.NewMetadataResponseTopicPartition()
 	for _, listed := range c.selectClientBrokers(received) {
-		listed.NodeID = c.convertNodeID(listed.NodeID)
+		listed.NodeID = received.quirks.convertNodeID(listed.NodeID)
 		// A redirected client would keep sending its requests to this member.
 		isOmitted := received.hasStaleTopics && listed.name == c.Name && len(response.Brokers) > 0
 		if !isOmitted && !slices.Contains(template.Replicas, listed.NodeID) {
@@ -92,7 +75,7 @@ func (c *connection) describeBrokers(received *request) (*kmsg.MetadataResponse,
 	// Without a gateway the leader is a follower, so that consumers continue.
 	template.Leader, template.ISR = template.Replicas[0], template.Replicas
 	response.ClusterID, response.ControllerID = new(clusterID.String()), template.Leader
-	if received.version < minTrustedEpochVersion || c.softwareName == franzSoftwareName {
+	if !received.quirks.has(quirkTrustsLeaderEpoch) {
 		template.LeaderEpoch = getLeaderEpoch(clusterID)
 	}
 	return response, template
@@ -110,7 +93,7 @@ func (c *connection) selectClientBrokers(received *request) []broker {
 func (c *connection) selectUncheckedBrokers(received *request) []broker {
 	view, key := c.topology.getTopology(), c.getRoutingKey(received)
 	gateways, followers := view.selectGateways(key), selectBrokers(view.followers, key, 1)
-	if received.version == kafkaJSMetadataVersion && len(followers) == 0 {
+	if received.quirks.has(quirkKeepsReadReplica) && len(followers) == 0 {
 		followers = selectBrokers(view.unreachableFollowers, key, 1)
 	}
 	if c.Backend.GetStatus().HasQuorum {

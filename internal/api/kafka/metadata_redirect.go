@@ -11,27 +11,21 @@ import (
 // that it omits for deleted, so the member closes the connection, after which clients ask another broker. A client that starts
 // with that request knows no other. It gets a response only if it takes that for a redirection, and not for the list.
 
-const (
-	saramaSoftwareName = "sarama"
-	// kafkaPythonMetadataVersion is the first in which kafka-python's admin client marks its lists of topics, and the last of its release 2.
-	kafkaPythonMetadataVersion = 8
-	// incompleteListName is no valid name of a topic.
-	incompleteListName = "(incomplete list: this member has no quorum)"
-)
+// incompleteListName is no valid name of a topic.
+const incompleteListName = "(incomplete list: this member has no quorum)"
 
 var errStaleTopics = errors.New("the member has no quorum, so its list of all topics may be incomplete")
 
 // redirectClient takes a response whose list of topics may be incomplete.
 func (c *connection) redirectClient(received *request, body *kmsg.MetadataRequest, response *kmsg.MetadataResponse) {
 	switch {
-	case received.isSeedMetadata:
-		// kafkajs never leaves a bootstrap server that accepts connections, and takes only the brokers from its first response.
+	case received.quirks.has(quirkTakesOnlyBrokers):
+		// The client never leaves a bootstrap server that accepts connections.
 		return
-	case c.softwareName == kafkaPythonSoftwareName && received.version == kafkaPythonMetadataVersion && !body.IncludeTopicAuthorizedOperations:
-		// Its admin client reads only the controller, and its consumers ignore a response without brokers.
+	case received.quirks.has(quirkIgnoresEmptyBrokerList) && !body.IncludeTopicAuthorizedOperations:
 		response.Brokers, response.Topics = nil, nil
-	case c.softwareName == saramaSoftwareName && c.mayOtherGatewayHaveLeader(received):
-		// This error makes sarama ask one of the listed brokers, and fail if none has the list.
+	case received.quirks.has(quirkRetriesUnknownTopic) && c.mayOtherGatewayHaveLeader(received):
+		// The client fails if none of the listed brokers has the list.
 		response.Topics = append(response.Topics, kmsg.MetadataResponseTopic{Topic: new(incompleteListName), ErrorCode: kerr.UnknownTopicOrPartition.Code})
 	default:
 		received.fatalError = errStaleTopics

@@ -47,10 +47,9 @@ func (s *server) findRequestedTopics(ctx context.Context, received *request, bod
 		} else if found.err = received.authorizeTopic(name); found.err == nil {
 			found = s.findNamedTopic(ctx, filter, name, false)
 		}
-		// kafkajs takes no brokers from a response with an error. It asks one of them for a topic that the response omits.
-		// It repeats any later request on the same broker, until redirectClient closes the connection.
+		// Such a client asks one of the listed brokers for a topic that the response omits.
 		isUnavailable := metadataErrors.getCode(found.err) == kerr.LeaderNotAvailable.Code && !s.Backend.GetStatus().HasQuorum
-		if isUnavailable && (received.isSeedMetadata || received.version == kafkaJSMetadataVersion && s.confirmPartition()) {
+		if isUnavailable && (received.quirks.has(quirkTakesOnlyBrokers) || received.quirks.has(quirkRetriesSameBroker) && s.confirmPartition()) {
 			received.hasStaleTopics = true
 			continue
 		}

@@ -17,8 +17,8 @@ import (
 )
 
 // kafkajs builds each attempt anew. After an error it takes its sequences back, so the next batch may have them with
-// other boundaries, and it selects the partition of a record without a key again. It cannot be told from
-// other clients that do not name their software, so the checks of this file apply to all of those.
+// other boundaries, and it selects the partition of a record without a key again. The checks of this file apply to
+// all clients with quirkRebuildsRetries.
 
 // sequenceRange has the sequences from first up to, and excluding, end.
 type sequenceRange struct{ first, end kafkastate.Sequence }
@@ -39,7 +39,7 @@ func (b *lookupBudget) takeLookups(requestedCount int) int {
 func (c *connection) checkOverlap(ctx context.Context, received *request, pending *pendingBatch) error {
 	run := pending.run
 	checked := sequenceRange{run.nextSequence, run.nextSequence + kafkastate.Sequence(pending.recordCount)}
-	if c.hasSoftwareName || !run.isIdempotent() || pending.isSplit || run.position.Sequence > 0 || checked == run.checkedRange {
+	if !c.client.quirks.has(quirkRebuildsRetries) || !run.isIdempotent() || pending.isSplit || run.position.Sequence > 0 || checked == run.checkedRange {
 		return nil
 	}
 	lookupCount := received.overlapBudget.takeLookups(max(run.maxRecordCount, pending.recordCount))

@@ -5,7 +5,6 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,9 +17,6 @@ import (
 // FollowerNodeID stands for whichever follower is the client's, so that new metadata moves a
 // consumer. With an ID for each follower, franz-go retries a dead one for 30 minutes.
 const FollowerNodeID = 1
-
-// confluentSoftwarePrefix starts the software names of Confluent's bindings of librdkafka.
-const confluentSoftwarePrefix = "confluent-kafka-"
 
 // broker is a member that serves this API.
 type broker struct {
@@ -42,16 +38,6 @@ func getNodeID(member service.Member) int32 {
 	}
 	// Older Java clients name their coordinator connections by 2^31-1 minus the ID, so IDs stay below 2^30.
 	return max(int32(xxh3.HashString(member.Name)>>34), FollowerNodeID+1)
-}
-
-// convertNodeID returns the ID by which this client knows a broker. librdkafka 2.3 to 2.14 copies the cluster ID for DescribeCluster
-// as a C string, which ends only if the next byte, the highest of the controller's ID, is 0. Its bindings therefore get IDs of 24 bits.
-// Those need to be distinct only among the few brokers of one client.
-func (c *connection) convertNodeID(nodeID int32) int32 {
-	if nodeID <= FollowerNodeID || !strings.HasPrefix(c.softwareName, confluentSoftwarePrefix) {
-		return nodeID
-	}
-	return max(nodeID&(1<<24-1), FollowerNodeID+1)
 }
 
 // selectAddressOwners keeps one member for each Kafka address; see getNodeID. It prefers one that is alive, and then a gateway.

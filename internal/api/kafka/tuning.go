@@ -109,10 +109,6 @@ const (
 	gatewaysPerClient = 2
 	// topologyLifetime lets concurrent clients share one copy of the member list.
 	topologyLifetime = 100 * time.Millisecond
-	// minEmptyBatchVersion excludes old clients such as kafka-python 2.0.2, which crashes on a batch without records.
-	minEmptyBatchVersion = 10
-	// kafkaGoFetchVersion is the highest Fetch of segmentio/kafka-go's Reader.
-	kafkaGoFetchVersion = 10
 	// minTopicIDVersion is the first Fetch that names topics by their IDs. @platformatic/kafka sends IDs in any version.
 	minTopicIDVersion = 13
 	// redirectInterval is how long a gateway itself serves a consumer that has returned from its follower. Its
