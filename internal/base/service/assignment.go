@@ -1,10 +1,12 @@
 package service
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
@@ -25,9 +27,11 @@ func (id *DirectoryID) UnmarshalText(text []byte) error {
 
 // VoterAssignment names the owner of one of the cluster's voter slots.
 type VoterAssignment struct {
-	// Generation rises with every change of the slot's assignment.
+	// Generation rises with every change of the owner's directory or address.
 	Generation uint32 `json:"generation"`
-	Name       string `json:"name"`
+	// Version is the index of the batch with the slot's latest record, or 0. It orders changes of Name and Zone within a generation.
+	Version event.Index `json:"version,omitempty"`
+	Name    string      `json:"name"`
 	// DirectoryID is zero below wire.FeatureLevel4, and where the assignment is known only from an incarnation.
 	DirectoryID DirectoryID `json:"directory_id,omitempty"`
 	// Address is the advertised text, so a new IP address of a host name is no change.
@@ -40,9 +44,10 @@ func (a VoterAssignment) GetEndpoint() Endpoint { return Endpoint{Name: a.Name, 
 
 // Encode writes:
 //
-//	generation u32 | name bytes | directory ID u64 | address bytes | zone bytes
+//	generation u32 | version uvarint | name bytes | directory ID u64 | address bytes | zone bytes
 func (a VoterAssignment) Encode(encoder *wire.Encoder) {
 	encoder.PutUint32(a.Generation)
+	encoder.PutUvarint(uint64(a.Version))
 	encoder.PutString(a.Name)
 	encoder.PutUint64(uint64(a.DirectoryID))
 	encoder.PutString(a.Address)
@@ -52,8 +57,8 @@ func (a VoterAssignment) Encode(encoder *wire.Encoder) {
 // DecodeVoterAssignment reads what VoterAssignment.Encode wrote.
 func DecodeVoterAssignment(decoder *wire.Decoder) VoterAssignment {
 	return VoterAssignment{
-		Generation: decoder.ReadUint32(), Name: decoder.ReadString(), DirectoryID: DirectoryID(decoder.ReadUint64()),
-		Address: decoder.ReadString(), Zone: decoder.ReadString(),
+		Generation: decoder.ReadUint32(), Version: event.Index(decoder.ReadUvarint()), Name: decoder.ReadString(),
+		DirectoryID: DirectoryID(decoder.ReadUint64()), Address: decoder.ReadString(), Zone: decoder.ReadString(),
 	}
 }
 
@@ -78,8 +83,8 @@ func DecodeVoterAssignments(decoder *wire.Decoder) (assignments VoterAssignments
 	return assignments
 }
 
-// Merge returns the assignment with the highest generation of each slot. Equal generations differ only below
-// wire.FeatureLevel4, and stated then wins. A statement with another slot count is ignored, unless s is empty.
+// Merge returns the assignment with the highest generation and version of each slot. In a tie stated wins.
+// A statement with another slot count is ignored, unless s is empty.
 func (s VoterAssignments) Merge(stated VoterAssignments) VoterAssignments {
 	if len(s) == 0 {
 		return stated
@@ -89,7 +94,7 @@ func (s VoterAssignments) Merge(stated VoterAssignments) VoterAssignments {
 	}
 	merged := slices.Clone(s)
 	for slot, assignment := range stated {
-		if assignment.Generation >= merged[slot].Generation {
+		if cmp.Or(cmp.Compare(assignment.Generation, s[slot].Generation), cmp.Compare(assignment.Version, s[slot].Version)) >= 0 {
 			merged[slot] = assignment
 		}
 	}

@@ -16,13 +16,17 @@ func TestMergeKeepsTheHighestGenerationOfEachSlot(t *testing.T) {
 	if merged := known.Merge(stated[1:]); !slices.Equal(merged, known) {
 		t.Errorf("a statement with another slot count changed the assignments to %v", merged)
 	}
+	renamed := VoterAssignments{{Generation: 2, Version: 5, Name: "v7", Address: "new:1"}, known[1]}
+	if merged := renamed.Merge(known); !slices.Equal(merged, renamed) {
+		t.Errorf("an earlier version changed the assignments to %v", merged)
+	}
 	if merged := VoterAssignments(nil).Merge(stated); !slices.Equal(merged, stated) {
 		t.Errorf("the first statement gave %v, expected %v", merged, stated)
 	}
 }
 
 func TestAssignmentsSurviveEncoding(t *testing.T) {
-	expected := VoterAssignments{{Generation: 7, Name: "v1", DirectoryID: 1 << 63, Address: "host:7400", Zone: "b"}, {Name: "v2"}}
+	expected := VoterAssignments{{Generation: 7, Version: 9, Name: "v1", DirectoryID: 1 << 63, Address: "host:7400", Zone: "b"}, {Name: "v2"}}
 	var encoder wire.Encoder
 	expected.Encode(&encoder)
 	decoder := wire.NewDecoder(encoder.Buffer)
