@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
@@ -74,7 +73,7 @@ func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferr
 	if err := s.checkVoters(opened.address, discovery.Voters); err != nil {
 		return err
 	}
-	opened.isLeaderless = discovery.Origin == nil && opened.conn.Version() >= wire.Version2
+	opened.isLeaderless = discovery.Origin == nil
 	s.recordDiscovery(opened.address, discovery, opened.isLeaderless)
 	if discovery.Origin != nil {
 		opened.leader = discovery.Origin.Leader

@@ -8,7 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -73,7 +72,7 @@ func (c *Client) DeleteCursorIfUnchanged(ctx context.Context, current Cursor) er
 }
 
 // DeleteCursorIfUnused is [Client.DeleteCursorIfUnchanged] that also fails with [ErrVersionConflict] while the
-// cursor's Kafka group may have consumers. Members of v0.1.0 and v0.2.0 check only the version.
+// cursor's Kafka group may have consumers.
 func (c *Client) DeleteCursorIfUnused(ctx context.Context, current Cursor) error {
 	_, err := c.writeCursor(ctx, service.CursorWrite{Name: current.Name, IsDeletion: true, ExpectedVersion: &current.Version, RequiresNoConsumers: true})
 	return err
@@ -84,9 +83,8 @@ func (c *Client) DeleteCursorIfUnused(ctx context.Context, current Cursor) error
 func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (written Cursor, err error) {
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
-	hasUnknownAttempt, requiresNoConsumers := false, write.RequiresNoConsumers
+	hasUnknownAttempt := false
 	attempt := func(current *session) error {
-		write.RequiresNoConsumers = requiresNoConsumers && current.conn.Version() >= wire.Version3
 		if err := c.checkPosition(ctx, current, write.NextOffset); err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -63,10 +62,7 @@ func (a acknowledgedAppend) verifyOffset(ctx context.Context, current *session) 
 	if a.requestID == "" {
 		return nil
 	}
-	request := clientproto.Request{Kind: clientproto.KindFind, RequestID: a.requestID}
-	if current.conn.Version() >= wire.Version2 {
-		request.ExpectedOffset = &a.offset
-	}
+	request := clientproto.Request{Kind: clientproto.KindFind, RequestID: a.requestID, ExpectedOffset: &a.offset}
 	reply, err := current.roundTrip(ctx, request)
 	// The token's limits apply only if the append has another offset.
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrForbidden) || err == nil && reply.Receipt.Offset != a.offset {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -29,9 +28,6 @@ type Page struct {
 	// IsUntilReached is true if this is the last page before the request's Until: no event with an
 	// earlier timestamp follows, or can still commit.
 	IsUntilReached bool
-	// LacksAppendPositions is true for a filtered page from a member of v0.1.0 or v0.2.0, in which each
-	// record's AppendPosition is zero.
-	LacksAppendPositions bool
 }
 
 // Read returns up to request.Limit events. A page is also bounded in bytes, so only an empty
@@ -125,14 +121,6 @@ func (c *Client) waitForStart(ctx context.Context, request ReadRequest) (Offset,
 	return 0, err
 }
 
-// checkReadVersion fails in a way that moves the read to another server if this one lacks a condition of request.
-func checkReadVersion(current *session, request ReadRequest) error {
-	if current.conn.Version() >= clientproto.GetMinReadVersion(request) {
-		return nil
-	}
-	return fmt.Errorf("%w: %s runs v0.1.0, which cannot read by key, topic, partition or end time; upgrade it", ErrUnreachable, current.address)
-}
-
 // readPage requires a normalized request.
 func (c *Client) readPage(ctx context.Context, request ReadRequest) (service.Page, error) {
 	return c.readPageWithObserver(ctx, request, func(error) {})
@@ -154,9 +142,6 @@ func (c *Client) readPageWithObserver(ctx context.Context, request ReadRequest, 
 		budget = nil // A long poll may not end for a minute, so it would earn no retry for the others.
 	}
 	read := func(current *session) error {
-		if err := checkReadVersion(current, request); err != nil {
-			return err
-		}
 		if request.Since.IsZero() {
 			if err := c.checkPosition(ctx, current, request.From); err != nil {
 				return err
@@ -217,6 +202,5 @@ func decodePage(received service.Page) (page Page, err error) {
 	}
 	return Page{
 		Records: records, NextOffset: received.NextOffset, EndOffset: received.EndOffset, IsLeaderRead: received.IsLeaderRead, IsUntilReached: received.IsUntilReached,
-		LacksAppendPositions: received.Selection != nil && received.Selection.LacksPositions,
 	}, nil
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
@@ -46,7 +45,7 @@ type session struct {
 	role Role
 	// leader is the one that the server followed at openTime. It is zero if the server named none.
 	leader service.Endpoint
-	// isLeaderless is true if the server followed no leader at openTime. A server of v0.1.0 does not say.
+	// isLeaderless is true if the server followed no leader at openTime.
 	isLeaderless bool
 	// voters has the addresses that the server stated at openTime.
 	voters service.VoterSet
@@ -134,9 +133,6 @@ func (s *session) queueLocked(request *clientproto.Request) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	if err := s.checkTopicSupport(request); err != nil {
-		return err
-	}
 	s.lastID++
 	request.ID = s.lastID
 	payload := request.Encode(s.buffer[:0])
@@ -216,9 +212,6 @@ func (s *session) receiveReplies() error {
 		reply, err := clientproto.DecodeReply(frame)
 		if err != nil {
 			return err
-		}
-		if selection := reply.Page.Selection; selection != nil {
-			selection.LacksPositions = s.conn.Version() < wire.Version3
 		}
 		handler, err := s.takeHandler(&reply)
 		if err != nil {

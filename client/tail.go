@@ -112,9 +112,6 @@ func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func
 		leaderlessHandshakeCount := c.servers.leaderlessHandshakeCount.Load()
 		connectCtx, cancel := context.WithDeadline(ctx, t.deadline)
 		err := c.attemptQuery(connectCtx, c.view.verifyFollowerRead, func(current *session) error {
-			if err := checkReadVersion(current, t.request); err != nil {
-				return err
-			}
 			if err := c.checkPosition(connectCtx, current, storedOffset); err != nil {
 				return err
 			}

@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -49,13 +47,4 @@ func (c *Client) GetTopic(ctx context.Context, name string) (topic Topic, err er
 func (c *Client) ListTopics(ctx context.Context) (topics []Topic, err error) {
 	err = c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindListTopics}, &topics)
 	return topics, err
-}
-
-// checkTopicSupport keeps a request from a member of v0.1.0, whose refusal would be final. Its error
-// makes the client try another member, since the cluster may already refuse this one.
-func (s *session) checkTopicSupport(request *clientproto.Request) error {
-	if s.conn.Version() < wire.Version2 && (clientproto.IsTopicRequest(request.Kind) || request.Append.HasTopic()) {
-		return fmt.Errorf("%w that supports topics: the member at %s runs v0.1.0; upgrade all members", ErrUnreachable, s.address)
-	}
-	return nil
 }

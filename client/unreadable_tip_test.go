@@ -47,12 +47,6 @@ func newRecoveringArchive(isReadable *atomic.Bool) (getError func() error) {
 // and whose only remaining server has storedIDs and a failingOffsetReader.
 func startMovedClient(t *testing.T, request client.ReadRequest, getError func() error, storedIDs ...string) *client.Client {
 	t.Helper()
-	return startClientMovedFromVersion(t, wire.CurrentVersion, request, getError, storedIDs...)
-}
-
-// startClientMovedFromVersion is startMovedClient with a first server that supports at most version.
-func startClientMovedFromVersion(t *testing.T, version wire.Version, request client.ReadRequest, getError func() error, storedIDs ...string) *client.Client {
-	t.Helper()
 	firstLog, secondLog := servicetest.NewLog(), servicetest.NewLog()
 	appendDirectly(t, firstLog, "first")
 	appendDirectly(t, firstLog, "second")
@@ -66,7 +60,7 @@ func startClientMovedFromVersion(t *testing.T, version wire.Version, request cli
 	status := backend.GetStatus()
 	status.Origin = firstOrigin
 	backend.Inspector = servicetest.Member{Status: status}
-	first := startServerWithVersions(t, event.ClusterID{1}, wire.VersionRange{Min: wire.OldestVersion, Max: version}, advertiseServer(backend, second))
+	first := startServerWithVersions(t, event.ClusterID{1}, wire.SupportedVersions, advertiseServer(backend, second))
 	cluster := newClient(t, client.Config{}, first.address)
 	_, err := cluster.Read(t.Context(), request)
 	expectError(t, err, nil)
@@ -113,19 +107,6 @@ func TestTimeoutIsNoArchiveFailure(t *testing.T) {
 	}, "other", "second")
 	_, err := cluster.Append(t.Context(), "new", scan)
 	expectError(t, err, client.ErrRefused, client.ErrHistoryMismatch)
-}
-
-func TestUnreadableLogPositionWithoutEvidenceAdmitsNoAppend(t *testing.T) {
-	t.Parallel()
-	// A filtered page of wire version 2 names no append.
-	request := client.ReadRequest{Filter: client.Filter{Topic: "orders"}}
-	cluster := startClientMovedFromVersion(t, wire.Version2, request, getArchiveFailure, "other", "another")
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	_, err := cluster.Append(ctx, "new", scan)
-	if expectError(t, err, client.ErrRefused); errors.Is(err, client.ErrHistoryMismatch) {
-		t.Fatalf("the append returned %v, expected the client to have no evidence of a mismatch", err)
-	}
 }
 
 func TestUnreadableLogPositionIsComparedOnceItIsReadable(t *testing.T) {

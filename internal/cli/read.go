@@ -112,9 +112,6 @@ func printLog(ctx context.Context, cluster *client.Client, request client.ReadRe
 	completesPeriod := request.Consistency == client.ConsistencyLeader && !request.Until.IsZero() && !request.Until.After(time.Now())
 	request.Limit = int(min(printer.remainingCount, service.MaxPageEvents))
 	first, err := cluster.Read(ctx, request)
-	if err == nil {
-		err = printer.addAppendPositions(ctx, cluster, first)
-	}
 	if err != nil {
 		return err
 	}

@@ -25,8 +25,6 @@ type recordPrinter struct {
 	nextOffset     client.Offset
 	encoder        eventjson.Encoder
 	buffer         []byte
-	// isUnfilteredReadForbidden belongs to addAppendPositions.
-	isUnfilteredReadForbidden bool
 }
 
 // printRecords requires at least one record, and a positive remainingCount.

@@ -61,9 +61,6 @@ func printTail(ctx context.Context, cluster *client.Client, start client.ReadReq
 
 func followTail(ctx context.Context, cluster *client.Client, request client.TailRequest, printer *recordPrinter, printPage func(client.Page) (isDone bool, err error)) error {
 	for page, err := range cluster.TailRange(ctx, request) {
-		if err == nil {
-			err = printer.addAppendPositions(ctx, cluster, page)
-		}
 		if err != nil || ctx.Err() != nil {
 			return ignoreAfterSignal(ctx, err)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -48,10 +47,9 @@ func (c *connection) authorizeRequest(request *clientproto.Request) error {
 }
 
 // readPermittedPage lets a token that is limited to topics find an offset by time and verify a
-// server's history. Clients do both with an unfiltered read of one event. A client of wire version 1
-// would report that page as empty, so it is refused.
+// server's history. Clients do both with an unfiltered read of one event.
 func (r *queryRunner) readPermittedPage(ctx context.Context, request service.ReadRequest) (service.Page, error) {
-	if r.conn.Grant().HasTopicLimit() && request.Limit == 1 && request.Filter.IsZero() && r.conn.Version() >= wire.Version2 {
+	if r.conn.Grant().HasTopicLimit() && request.Limit == 1 && request.Filter.IsZero() {
 		return r.pages.ReadPosition(ctx, request)
 	}
 	return r.pages.Read(ctx, request)

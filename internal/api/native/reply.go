@@ -6,10 +6,12 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/problem"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
+
+// maxDocumentBytes is the size of the largest document that a client can receive.
+const maxDocumentBytes = transport.MaxReplyPayloadBytes - binary.MaxVarintLen64
 
 func (c *connection) sendReply(reply *clientproto.Reply) {
 	c.queueReply(reply)
@@ -35,8 +37,8 @@ func (c *connection) sendEncodedDocument(id clientproto.CorrelationID, encode fu
 	memory := c.server.backend.Resources.ClientMemory.NewReservation(c.conn.Abort)
 	defer memory.Release()
 	document, err := encode(&memory)
-	if limit := getMaxDocumentBytes(c.conn.Version()); err == nil && len(document) > limit {
-		err = problem.Errorf(problem.TooLarge, "the reply has %d bytes and this client accepts %d; list a prefix, or use the current release's client or the HTTP API", len(document), limit)
+	if err == nil && len(document) > maxDocumentBytes {
+		err = problem.Errorf(problem.TooLarge, "the reply has %d bytes and the native protocol permits %d; list a prefix, or use the HTTP API", len(document), maxDocumentBytes)
 	}
 	if err != nil {
 		c.sendError(id, err, problem.Lagging)
@@ -45,14 +47,6 @@ func (c *connection) sendEncodedDocument(id clientproto.CorrelationID, encode fu
 	document = bytes.TrimSuffix(document, []byte("\n"))
 	c.sendReply(&clientproto.Reply{Kind: clientproto.KindDocument, ID: id, Document: document})
 	_ = c.conn.WaitForQueue(c.conn.Context(), getUnreservedQueueBytes(len(document))) // It fails only on a closed connection.
-}
-
-// getMaxDocumentBytes returns the size of the largest document that a client of version can receive.
-func getMaxDocumentBytes(version wire.Version) int {
-	if version < wire.Version3 {
-		return transport.MaxPayloadBytes - binary.MaxVarintLen64
-	}
-	return transport.MaxReplyPayloadBytes - binary.MaxVarintLen64
 }
 
 func (c *connection) sendError(id clientproto.CorrelationID, err error, defaultCode problem.Code) {

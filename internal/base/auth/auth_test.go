@@ -158,7 +158,7 @@ func TestWriteNeedsTheListingThatAuthorizeCouldNotCheck(t *testing.T) {
 		if err := grant.Authorize(ScopeAdmin); err != nil {
 			t.Fatal(err)
 		}
-		authenticator.AddListedTokens(nil, true)
+		authenticator.AddListedTokens(nil)
 		authenticator.RenewLease(Lease{StartTime: time.Now(), Duration: time.Hour})
 		if err := grant.RequireLease(); !errors.Is(err, problem.Unauthenticated) {
 			t.Errorf("error is %v, expected unauthenticated", err)

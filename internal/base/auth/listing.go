@@ -19,15 +19,14 @@ func (c Claims) needsListing() bool {
 	return !isInitial && !c.isKeyHolder()
 }
 
-// AddListedTokens records that the cluster lists ids. isComplete is false if a list from a voter of
-// wire version 1, which has only revocations, confirms the next lease.
-func (a *Authenticator) AddListedTokens(ids []TokenID, isComplete bool) {
+// AddListedTokens records that the cluster lists ids.
+func (a *Authenticator) AddListedTokens(ids []TokenID) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, id := range ids {
 		a.revocations.listedIDs[id] = struct{}{}
 	}
-	a.revocations.hasListing.Store(isComplete)
+	a.revocations.hasListing.Store(true)
 }
 
 func (g *Grant) needsListingCheck() bool {
@@ -44,7 +43,7 @@ func (g *Grant) checkListing() error {
 	if err := state.lease.waitForLease(time.Now()); err != nil {
 		return problem.Errorf(problem.NoQuorum, "the token %q is not in this member's list, and no quorum confirms that it was created since; retry later, or use an older token", g.claims.Name)
 	}
-	if state.hasListing.Load() && !g.findListing() {
+	if !g.findListing() {
 		g.cancel(problem.Errorf(problem.Unauthenticated,
 			"the cluster does not list the token %q with ID %s, as after a restore to a time before its creation; create another with `quorlog token create`", g.claims.Name, g.claims.ID))
 	}

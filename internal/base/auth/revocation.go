@@ -62,7 +62,7 @@ func (l latch) waitUntil(timeout latch) bool {
 type revocationState struct {
 	// ids and listedIDs are guarded by Authenticator.mutex.
 	ids, listedIDs map[TokenID]struct{}
-	// hasListing is true if listedIDs was complete at the start of the lease.
+	// hasListing is true once a confirmed list has filled listedIDs.
 	hasListing          atomic.Bool
 	received, confirmed latch
 	startupEnded        latch

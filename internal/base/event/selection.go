@@ -10,18 +10,16 @@ import (
 type Selection struct {
 	// LogPosition describes the last scanned batch that has events, so that a reader can pin the history.
 	LogPosition LogPosition
-	// LogPositionAppend is the last append of that batch, which the leader confirms without the archive. It may be zero, and needs wire version 3.
+	// LogPositionAppend is the last append of that batch, which the leader confirms without the archive. It may be zero.
 	LogPositionAppend LogPositionAppend
 	// Encoded is a concatenation of:
 	//
 	//	offset uvarint | timestamp i64 | request ID bytes | [positionMarker u8 | index uvarint | count uvarint] |
 	//	[extensionMarker u8 | topicPartition | writer bytes] | event
 	//
-	// The extension is present if the event has a topic or a writer. It needs wire version 2.
-	// The position is present if the event's append has several events. It needs wire version 3.
+	// The extension is present if the event has a topic or a writer.
+	// The position is present if the event's append has several events.
 	Encoded []byte
-	// LacksPositions is set by a client that received Encoded from a member below wire version 3.
-	LacksPositions bool
 }
 
 // LogPositionAppend identifies the last append of a batch.

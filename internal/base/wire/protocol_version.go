@@ -17,7 +17,7 @@ const (
 	Version4 Version = 4
 
 	// OldestVersion and CurrentVersion bound the versions that this binary implements.
-	OldestVersion  = Version1
+	OldestVersion  = Version3
 	CurrentVersion = Version4
 )
 

@@ -11,7 +11,7 @@ import (
 //	name bytes | next offset uvarint | is deletion bool | event.IdempotencyToken |
 //	has expected version bool | [expected version uvarint] | [true bool | owner bytes] or [false bool]
 //
-// Release v0.1.0 refuses a write with an owner as malformed. The final false is RequiresNoConsumers, and needs wire.Version3.
+// The final false is RequiresNoConsumers.
 func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
 	encoder.PutString(write.Name)
 	encoder.PutUvarint(uint64(write.NextOffset))

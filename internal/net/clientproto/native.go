@@ -44,7 +44,7 @@ const (
 	KindWriteCursor                              // KindDocument: service.Cursor
 )
 
-// The requests about topics, from wire version 2.
+// The requests about topics.
 const (
 	KindCreateTopic transport.Kind = iota + 24 // KindDocument: service.Topic
 	KindGetTopic                               // KindDocument: service.Topic
@@ -72,7 +72,7 @@ type Discovery struct {
 	Role service.Role `json:"role"`
 	// Addresses holds a few live members of each role.
 	Addresses map[service.Role][]string `json:"addresses"`
-	// Origin is nil while the member follows no leader, and from v0.1.0.
+	// Origin is nil while the member follows no leader.
 	Origin *service.LeaderIdentity `json:"origin,omitempty"`
 	// Voters is service.Status.StatedVoters.
 	Voters service.VoterSet `json:"voters,omitempty"`

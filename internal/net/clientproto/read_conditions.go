@@ -9,25 +9,22 @@ import (
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
-// GetMinReadVersion returns the first wire version that has all conditions of a read or a tail.
-func GetMinReadVersion(request service.ReadRequest) wire.Version {
-	if filter := request.Filter; filter.Key != nil || filter.HasTopic() || !filter.Partitions.IsZero() || !request.Until.IsZero() {
-		return wire.Version2
-	}
-	return wire.Version1
+// hasSecondPart reports whether request has a condition of the second part of its encoding.
+func hasSecondPart(request *service.ReadRequest) bool {
+	filter := &request.Filter
+	return filter.Key != nil || filter.HasTopic() || !filter.Partitions.IsZero() || !request.Until.IsZero()
 }
 
 // encodeReadConditions ends a read or a tail with its filter and its Until:
 //
-//	version 1  key prefix bytes | header count uvarint | (name bytes, has value bool, [value bytes])...
-//	version 2  has key bool | [key bytes] | topic bytes | partition count uvarint |
-//	           index count uvarint | index uvarint... | has until bool | [until, Unix ns i64]
+//	first part   key prefix bytes | header count uvarint | (name bytes, has value bool, [value bytes])...
+//	second part  has key bool | [key bytes] | topic bytes | partition count uvarint |
+//	             index count uvarint | index uvarint... | has until bool | [until, Unix ns i64]
 //
-// Trailing parts without a condition are omitted. A member of version 1 refuses a request that has
-// bytes after the first part, so it cannot ignore a condition.
+// Trailing parts without a condition are omitted.
 func encodeReadConditions(encoder *wire.Encoder, request *service.ReadRequest) {
-	filter, needsVersion2 := request.Filter, GetMinReadVersion(*request) >= wire.Version2
-	if filter.IsZero() && !needsVersion2 {
+	filter, needsSecondPart := request.Filter, hasSecondPart(request)
+	if filter.IsZero() && !needsSecondPart {
 		return
 	}
 	encoder.PutBytes(filter.KeyPrefix)
@@ -36,7 +33,7 @@ func encodeReadConditions(encoder *wire.Encoder, request *service.ReadRequest) {
 		encoder.PutString(header.Name)
 		encodeOptionalBytes(encoder, header.Value)
 	}
-	if !needsVersion2 {
+	if !needsSecondPart {
 		return
 	}
 	encodeOptionalBytes(encoder, filter.Key)
@@ -72,7 +69,7 @@ func decodeReadConditions(decoder *wire.Decoder, request *service.ReadRequest) {
 	for range decodeBoundedCount(decoder, "partition indexes", event.MaxPartitionCount) {
 		filter.Partitions.Indexes = append(filter.Partitions.Indexes, event.Partition(min(decoder.ReadUvarint(), math.MaxInt32)))
 	}
-	if request.Until = decodeOptionalTime(decoder); GetMinReadVersion(*request) < wire.Version2 {
+	if request.Until = decodeOptionalTime(decoder); !hasSecondPart(request) {
 		decoder.Failf("the second part of the filter has no condition; omit it")
 	}
 }

@@ -22,7 +22,7 @@ import (
 //	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
 //	            wait ms uvarint | consistency u8 | min end offset uvarint | see encodeReadConditions
 //	KindTail    from uvarint | see encodeReadConditions
-//	KindFind    request ID bytes | [expected offset plus 1, uvarint; wire version 2]
+//	KindFind    request ID bytes | [expected offset plus 1, uvarint]
 //	KindAttest  attestation bytes
 //	KindTransfer  successor bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes

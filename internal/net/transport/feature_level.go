@@ -135,12 +135,12 @@ func (i *Identity) GetPeerVersions() (peers PeerVersions) {
 	return peers
 }
 
-// findRejection returns the reason to send in place of a hello, or nil. Version 1 cannot explain
-// a hello with another range, but it logs a rejection.
-func (i *Identity) findRejection(handshakeError error) *problem.Error {
-	if mismatch, isMismatch := errors.AsType[*versionMismatchError](handshakeError); isMismatch && mismatch.peer.Max == wire.Version1 {
-		handshakeError = problem.Errorf(problem.Forbidden, "this member's release of quorlog is too old for the cluster, which has feature level %d and requires %s; upgrade this member",
-			i.FeatureLevel(), mismatch.own)
+// findRejection returns the reason to send in place of a hello, or nil. The releases before wire.OldestVersion
+// cannot derive their upgrade step from a hello, but they report a rejection.
+func findRejection(handshakeError error) *problem.Error {
+	if mismatch, isMismatch := errors.AsType[*versionMismatchError](handshakeError); isMismatch && mismatch.peer.Max < wire.OldestVersion {
+		handshakeError = problem.Errorf(problem.Forbidden, "this program's release of quorlog is too old for the cluster: it has %s, and the cluster requires %s; "+
+			"upgrade a client to v0.3.0 or later; %s", mismatch.peer, mismatch.own, retiredMemberRemedy)
 	}
 	rejection, _ := errors.AsType[*problem.Error](handshakeError)
 	return rejection

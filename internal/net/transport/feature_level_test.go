@@ -2,10 +2,8 @@ package transport
 
 import (
 	"reflect"
-	"strings"
 	"testing"
 
-	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
@@ -25,17 +23,14 @@ func TestFeatureLevelExcludesOldMembersButNotOldClients(t *testing.T) {
 	requireError(t, checkEcho(conn), nil)
 	requirePeerVersions(t, voter, PeerVersions{Older: []string{"old"}})
 
-	voter.RaiseFeatureLevel(wire.FeatureLevel2)
-	if voter.RaiseFeatureLevel(wire.FeatureLevel1); voter.FeatureLevel() != wire.FeatureLevel2 {
-		t.Errorf("the feature level is %d, expected 2", voter.FeatureLevel())
+	voter.RaiseFeatureLevel(wire.FeatureLevel4)
+	if voter.RaiseFeatureLevel(wire.FeatureLevel3); voter.FeatureLevel() != wire.FeatureLevel4 {
+		t.Errorf("the feature level is %d, expected 4", voter.FeatureLevel())
 	}
 	if _, err := conn.Receive(); err == nil {
 		t.Error("the old member's connection received a frame, expected it to end")
 	}
-	err = checkDial(oldMember, address, ChannelUplink)
-	if requireError(t, err, problem.Forbidden); !strings.Contains(err.Error(), "feature level 2") {
-		t.Errorf("error is %q, expected it to name feature level 2", err)
-	}
+	requireError(t, checkDial(oldMember, address, ChannelUplink), ErrVersionMismatch)
 	if names := voter.GetPeerVersions().TooOld; !reflect.DeepEqual(names, []string{"old"}) {
 		t.Errorf("the refused members are %q, expected old", names)
 	}

@@ -35,6 +35,9 @@ const (
 	maxHelloBytes        = 512 + auth.MaxTokenBytes
 )
 
+// retiredMemberRemedy is the upgrade step for a member of a release before wire.OldestVersion.
+const retiredMemberRemedy = "upgrade members of v0.1.0 or v0.2.0 to v0.3.0 first, or stop all members and start them with the new release (docs/upgrades.md)"
+
 // ErrVersionMismatch reports that two processes have no wire version in common.
 var ErrVersionMismatch = errors.New("no common wire version")
 
@@ -50,7 +53,11 @@ func (e *versionMismatchError) Error() string {
 	if e.own.Max < e.peer.Max {
 		older = "this process"
 	}
-	return fmt.Sprintf("%v: the peer supports %s and this process supports %s; upgrade %s", ErrVersionMismatch, e.peer, e.own, older)
+	remedy := "upgrade " + older
+	if e.peer.Max < wire.OldestVersion {
+		remedy = retiredMemberRemedy
+	}
+	return fmt.Sprintf("%v: the peer supports %s and this process supports %s; %s", ErrVersionMismatch, e.peer, e.own, remedy)
 }
 
 // Hello is one side's handshake.
@@ -133,7 +140,7 @@ func (c *Conn) sendHello(identity *Identity, channel Channel, token string) erro
 
 // sendRejection uses version 1, so that every release can decode the reason.
 func (c *Conn) sendRejection(rejection *problem.Error) {
-	hello := helloMessage{versions: wire.VersionRange{Min: wire.Version1, Max: wire.Version1}, rejection: rejection}
+	hello := helloMessage{versions: wire.VersionRange{Min: 1, Max: 1}, rejection: rejection}
 	_ = c.Send(helloKind, hello.encode()) // The connection ends in either case.
 }
 

@@ -75,7 +75,7 @@ func (a *acceptedSocket) serveConn(ctx context.Context, admission *admission, ha
 	if handshakeError != nil && conn.rejectHTTPRequest(handshakeError) {
 		return
 	}
-	if rejection := admission.identity.findRejection(handshakeError); rejection != nil {
+	if rejection := findRejection(handshakeError); rejection != nil {
 		conn.sendRejection(rejection)
 		return
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	releasedVersions = wire.VersionRange{Min: wire.Version1, Max: wire.Version1}
+	releasedVersions = wire.VersionRange{Min: 1, Max: wire.Version3}
 	futureVersions   = wire.VersionRange{Min: wire.CurrentVersion + 1, Max: wire.CurrentVersion + 2}
 )
 
@@ -44,11 +44,11 @@ func TestBothSidesNegotiateTheHighestCommonVersion(t *testing.T) {
 		expectedError   string
 	}{
 		{expectedVersion: wire.CurrentVersion},
-		{dialer: releasedVersions, expectedVersion: wire.Version1},
-		{server: releasedVersions, expectedVersion: wire.Version1},
+		{dialer: releasedVersions, expectedVersion: wire.Version3},
+		{server: releasedVersions, expectedVersion: wire.Version3},
 		{dialer: wire.VersionRange{Min: 2, Max: 9}, server: wire.VersionRange{Min: 1, Max: 5}, expectedVersion: 5},
-		{dialer: wire.VersionRange{Min: 1, Max: 2}, server: wire.VersionRange{Min: 3, Max: 4},
-			expectedError: "the peer supports wire versions 3 to 4 and this process supports wire versions 1 to 2; upgrade this process"},
+		{dialer: wire.VersionRange{Min: 3, Max: 4}, server: wire.VersionRange{Min: 5, Max: 6},
+			expectedError: "the peer supports wire versions 5 to 6 and this process supports wire versions 3 to 4; upgrade this process"},
 		{dialer: futureVersions, expectedError: "upgrade the peer"},
 	} {
 		for name, newIdentities := range identityPairs {
@@ -75,11 +75,24 @@ func TestBothSidesNegotiateTheHighestCommonVersion(t *testing.T) {
 	}
 }
 
+func TestPeersOfRetiredVersionsAreToldTheUpgradeStep(t *testing.T) {
+	for _, versions := range []wire.VersionRange{{Min: 1, Max: 1}, {Min: 1, Max: 2}} {
+		current, retired := &Identity{Name: "current"}, &Identity{Name: "retired", Versions: versions}
+		for _, channel := range []Channel{ChannelClient, ChannelTokens, ChannelUplink} {
+			for _, err := range []error{checkDial(retired, startEchoServer(t, current), channel), checkDial(current, startEchoServer(t, retired), channel)} {
+				if !strings.Contains(fmt.Sprint(err), "to v0.3.0 first") {
+					t.Errorf("%s on channel %d: the error is %v, expected the upgrade step", versions, channel, err)
+				}
+			}
+		}
+	}
+}
+
 func TestHelloKeepsTheLayoutOfVersion1(t *testing.T) {
 	header := "QLOG\n\x01\x01" + strings.Repeat("\x00", 16)
 	versions := wire.VersionRange{Min: 1, Max: 2}
 	for expected, hello := range map[string]helloMessage{
-		header + "\x01v" + "\x00":         {Hello: Hello{Name: "v"}, versions: releasedVersions},
+		header + "\x01v" + "\x00":         {Hello: Hello{Name: "v"}, versions: wire.VersionRange{Min: 1, Max: 1}},
 		header + "\x01v" + "\x02\x00\x02": {Hello: Hello{Name: "v"}, versions: versions},
 		header + "\x02\x00\x02" + "\x01t": {versions: versions, isTLSClient: true, token: "t"},
 	} {

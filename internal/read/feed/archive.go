@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
@@ -72,7 +71,7 @@ func (l *Log) readArchiveForPeer(conn *transport.Conn, archive Archive, query fe
 	for {
 		select {
 		case batches := <-result:
-			if batches == nil && conn.Version() >= wire.Version3 {
+			if batches == nil {
 				_ = conn.Send(kindArchiveFailure) // The caller's reply fails as well.
 			}
 			return batches

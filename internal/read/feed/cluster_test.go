@@ -22,7 +22,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
@@ -79,8 +78,6 @@ type testCluster struct {
 	// tailBytes and clusterID apply to the members that start afterwards.
 	tailBytes int64
 	clusterID event.ClusterID
-	// versions applies to the members that start afterwards too.
-	versions wire.VersionRange
 	// startsCutOff is the initial isCutOff of the members that start afterwards.
 	startsCutOff bool
 	// replicas are the voters that receive every commit.
@@ -125,7 +122,7 @@ func startCluster(tb testing.TB, voterCount int, tailBytes int64) *testCluster {
 func (c *testCluster) startMember(role service.Role, name string) *testMember {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(c.tb, err)
-	identity := &transport.Identity{Name: name, Versions: c.versions}
+	identity := &transport.Identity{Name: name}
 	requireNoError(c.tb, identity.AdoptClusterID(c.clusterID))
 	m := &testMember{Endpoint: service.Endpoint{Name: name, Address: listener.Addr().String()}, role: role, store: &memoryStore{}}
 	m.leaderHash.Store(firstLeaderHash)

@@ -11,9 +11,9 @@ import (
 
 // On transport.ChannelFeed the child sends one kindSubscribe. The parent answers with
 // kindPosition, streams kindBatches, and repeats kindPosition whenever the log becomes idle.
-// kindEvicted ends the stream. From wire.Version2 the child may send kindWatch instead, and then
+// kindEvicted ends the stream. The child may send kindWatch instead, and then
 // gets only kindPosition: at once, and at most every feedplan.ReportInterval while the log position advances.
-// A later kindSubscribe converts that watch into a feed. From that version a feed also has kindLeader, before
+// A later kindSubscribe converts that watch into a feed. A feed also has kindLeader, before
 // the first batches and whenever the parent's leader has changed.
 //
 //	kindSubscribe  the child's log position
@@ -38,7 +38,7 @@ const (
 //	                 <-          kindPending   at once, and repeated while the archive is read
 //	                 <-          kindQueued    repeated while the request waits for the send window
 //	                 <-          kindProbe     only before a paced reply
-//	                 <-          kindArchiveFailure  from wire.Version3, before the empty reply to a failed archive read
+//	                 <-          kindArchiveFailure  before the empty reply to a failed archive read
 //	                 <-          kindReply
 //	kindAcknowledge  ->                        one for kindProbe, and one for the reply after it
 //

@@ -30,7 +30,7 @@ func (l *Log) isLastLeader(leader leaderHash) bool { return l.getLastLeader() ==
 // sendChangedLeader must be called after reading batches from memory and before sending them.
 func (l *Log) sendChangedLeader(conn *transport.Conn, stated leaderHash) (leaderHash, error) {
 	leader := l.getLastLeader()
-	if leader == stated || conn.Version() < wire.Version2 {
+	if leader == stated {
 		return leader, nil
 	}
 	var encoder wire.Encoder

@@ -8,7 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
@@ -128,10 +127,6 @@ func (s *subscriber) observeFrame(id uint64, sourceIndex event.Index, hasBatches
 // proof: they only start a subscription, which has its own.
 func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, r *receiver) error {
 	watch, _ := r.getSubscription()
-	if conn.Version() < wire.Version2 {
-		conn.Abort()
-		return s.pollPositions(ctx, watch)
-	}
 	if err := conn.Send(kindWatch); err != nil {
 		return err
 	}
@@ -163,18 +158,6 @@ func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, r
 	}
 }
 
-func (s *subscriber) pollPositions(ctx context.Context, watch feedplan.Subscription) error {
-	for ctx.Err() == nil {
-		result := s.log.fetcher.askSource(ctx, feedplan.Source{Endpoint: watch.Source}, fetchRequest{}, func() {})
-		if result.err != nil {
-			return result.err
-		}
-		s.observeFrame(watch.ID, result.logPosition.Index, false)
-		notify.Sleep(ctx, pollInterval)
-	}
-	return ctx.Err()
-}
-
 // receiveFeed serves one connection. It returns nil after it has skipped to a log position from which
 // the same source can continue. Unless isVerified, the first frame needs a proof.
 func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subscription feedplan.Subscription, isVerified bool) error {
@@ -190,7 +173,7 @@ func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subs
 		}
 		if !isVerified {
 			err = l.verifyParent(ctx, subscription.Source, logPosition)
-		} else if batches != nil && conn.Version() >= wire.Version2 {
+		} else if batches != nil {
 			err = l.verifyParentLeader(ctx, subscription.Source, parentLeader, logPosition)
 		}
 		if err != nil {

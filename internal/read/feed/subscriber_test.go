@@ -10,7 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 func (c *testCluster) waitForChildCounts(members []*testMember, expected ...int32) {
@@ -67,30 +66,23 @@ func TestLeaderFeedsOnlyWhileOthersFail(t *testing.T) {
 
 func TestWatchRevealsLaggingParent(t *testing.T) {
 	t.Parallel()
-	for _, version := range []wire.Version{wire.Version1, wire.Version2} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, 2, 1<<20)
-			c.versions = wire.VersionRange{Min: wire.Version1, Max: version}
-			voters := append(slices.Clone(c.replicas), c.startMember(service.RoleVoter, "voter-3"))
-			c.versions = wire.VersionRange{}
-			follower := c.startMember(service.RoleFollower, "follower-1")
-			c.waitForChildCounts(voters, 0, 1, 0)
-			// Neither the parent nor the leader's feed gets the batch, and a voter is tried only after its report.
-			c.replicas = voters[2:]
-			c.commitBatches(1, 1, 50)
-			c.waitUntilCurrent(follower)
-			c.waitForChildCounts(voters, 0, 0, 1)
-			requireNoError(t, voters[1].installBatches(c.listCommitted()))
-			// That report may be late, and an idle source sends no other, so the parent needs further batches to show that it keeps up.
-			c.replicas = voters[1:]
-			c.waitUntil("the follower has returned to its first parent", func() bool {
-				c.commitBatches(1, 1, 50)
-				c.waitUntilCurrent(follower)
-				return voters[0].childCount.Load() == 0 && voters[1].childCount.Load() == 1 && voters[2].childCount.Load() == 0
-			})
-		})
-	}
+	c := startCluster(t, 2, 1<<20)
+	voters := append(slices.Clone(c.replicas), c.startMember(service.RoleVoter, "voter-3"))
+	follower := c.startMember(service.RoleFollower, "follower-1")
+	c.waitForChildCounts(voters, 0, 1, 0)
+	// Neither the parent nor the leader's feed gets the batch, and a voter is tried only after its report.
+	c.replicas = voters[2:]
+	c.commitBatches(1, 1, 50)
+	c.waitUntilCurrent(follower)
+	c.waitForChildCounts(voters, 0, 0, 1)
+	requireNoError(t, voters[1].installBatches(c.listCommitted()))
+	// That report may be late, and an idle source sends no other, so the parent needs further batches to show that it keeps up.
+	c.replicas = voters[1:]
+	c.waitUntil("the follower has returned to its first parent", func() bool {
+		c.commitBatches(1, 1, 50)
+		c.waitUntilCurrent(follower)
+		return voters[0].childCount.Load() == 0 && voters[1].childCount.Load() == 1 && voters[2].childCount.Load() == 0
+	})
 }
 
 func TestGatewayIsIdleWithoutWaitingReaders(t *testing.T) {

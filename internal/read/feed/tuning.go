@@ -19,8 +19,6 @@ const (
 	remoteFrameInterval = time.Millisecond
 	// peerTimeout closes an accepted connection whose peer owes a frame for this long.
 	peerTimeout = time.Minute
-	// pollInterval separates the requests for the log position of a source of wire.Version1, which has no watches.
-	pollInterval = 100 * time.Millisecond
 	// minConfirmInterval bounds the rate of background confirmations.
 	minConfirmInterval = 200 * time.Millisecond
 	// idleConfirmInterval bounds the age that the log position of a gateway without readers has when the quorum is lost.

@@ -9,7 +9,6 @@ import (
 	kafkaapi "github.com/quorlog/quorlog/internal/api/kafka"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -61,9 +60,6 @@ func (h *Host) serveKafka(ctx context.Context, backend service.Backend) {
 
 func (h *Host) inspectBroker(ctx context.Context, address string) (kafkaapi.BrokerState, error) {
 	var discovery clientproto.Discovery
-	peer, err := h.fetchDocument(ctx, address, clientproto.KindDiscover, &discovery)
-	if err == nil && peer.version < wire.Version2 {
-		discovery.Origin = h.Uplink.GetOrigin() // Such a member states no leader, and must not seem to differ from this one.
-	}
+	_, err := h.fetchDocument(ctx, address, clientproto.KindDiscover, &discovery)
 	return kafkaapi.BrokerState{FollowsOtherVoters: discovery.Voters.Contradicts(h.Uplink.GetStatedVoters()), HasLeader: discovery.Origin != nil}, err
 }

@@ -18,8 +18,12 @@ func (h *Host) addVersionStatus(status service.Status) service.Status {
 	}
 	addWarning(peers.TooNew, fmt.Sprintf("have a feature level above %d, for which this member's release is too old; upgrade this member", wire.MaxFeatureLevel))
 	// `quorlog status` asks only voters, so the leader warns for the members that connect to it.
+	// A member without a quorum warns too, because the refused members may be the cause.
+	if status.State == service.StateLeader || !status.HasQuorum {
+		addWarning(peers.TooOld, fmt.Sprintf("are refused, because their release is too old for wire version %d; upgrade them. "+
+			"A running cluster of v0.1.0 or v0.2.0 must be upgraded to v0.3.0 first (docs/upgrades.md)", max(wire.OldestVersion, status.FeatureLevel.GetMinVersion())))
+	}
 	if status.State == service.StateLeader {
-		addWarning(peers.TooOld, fmt.Sprintf("are refused, because their release is too old for feature level %d; upgrade them", status.FeatureLevel))
 		addWarning(peers.Older, fmt.Sprintf("run an older release, so the feature level stays at %d; upgrade them", status.FeatureLevel))
 	}
 	return status

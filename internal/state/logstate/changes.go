@@ -34,8 +34,7 @@ func decodeChangeQuery(decoder *wire.Decoder) ChangeQuery {
 	return query
 }
 
-// ListChanges returns the entries of query, and the AfterIndex of the next one. A leader of wire
-// version 1 refuses it with problem.InvalidRequest.
+// ListChanges returns the entries of query, and the AfterIndex of the next one.
 func (c *Client) ListChanges(ctx context.Context, query ChangeQuery) ([]service.StateEntry, event.Index, error) {
 	request := wire.Encoder{Buffer: []byte{operationListChanges}}
 	query.encode(&request)

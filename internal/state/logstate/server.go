@@ -19,7 +19,7 @@ import (
 //	operationList u8 | prefix bytes         entries
 //	operationSnapshot u8 | empty bytes      snapshot
 //	operationListChanges u8 | prefix bytes | after index uvarint | max age ns uvarint
-//	                                        index uvarint | entries (wire version 2)
+//	                                        index uvarint | entries
 //	operationListSmall u8 | prefix bytes    entries, or problem.TooLarge above budget.SmallListBytes (wire version 3)
 const (
 	operationWrite uint8 = iota + 1

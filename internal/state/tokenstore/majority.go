@@ -9,7 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
@@ -43,7 +42,7 @@ func (s *Server) FindInMajority(id auth.TokenID) (stored auth.StoredToken, err e
 	addAnswer(s.findStoredRecords(ctx, id))
 	lookups.Wait()
 	if answerCount <= s.VoterCount/2 {
-		err = problem.Errorf(problem.NoQuorum, "%d of %d voters answer from an intact log (those of v0.2.0 and earlier never do), so the token may have been revoked; "+
+		err = problem.Errorf(problem.NoQuorum, "%d of %d voters answer from an intact log, so the token may have been revoked; "+
 			"start more voters, or run `quorlog recover` with the admin directory as --credentials, which has the signing key", answerCount, s.VoterCount)
 	}
 	return stored, err
@@ -55,8 +54,8 @@ func (s *Server) fetchStoredRecords(ctx context.Context, voter service.Endpoint,
 		return nil, err
 	}
 	// The name check keeps one voter from counting twice after a change of addresses.
-	if conn.Peer().Name != voter.Name || conn.Version() < wire.Version3 {
-		return nil, problem.Errorf(problem.NoQuorum, "%s has %s with wire version %d, expected %s with at least %d", voter.Address, conn.Peer().Name, conn.Version(), voter.Name, wire.Version3)
+	if conn.Peer().Name != voter.Name {
+		return nil, problem.Errorf(problem.NoQuorum, "%s has %s, expected %s", voter.Address, conn.Peer().Name, voter.Name)
 	}
 	if err := conn.Send(kindFindStored, id[:]); err != nil {
 		return nil, err

@@ -18,12 +18,11 @@ import (
 // transport.ChannelTokens carries one request to a voter. Its handshake has the version.
 //
 //	request               replies
-//	kindFetch             at most one kindUnconfirmedIDs, then kindConfirmedIDs: revoked token ID 8 bytes...
-//	                      From wire version 2, kindConfirmedList replaces kindConfirmedIDs:
+//	kindFetch             at most one kindUnconfirmedIDs: revoked token ID 8 bytes..., and then kindConfirmedList:
 //	                      batch index uvarint | revoked token IDs bytes | other listed token IDs bytes
 //	kindPut record        kindRecords, empty
 //	kindList              kindRecords record...
-//	kindFindStored ID     kindRecords record..., committed or not. Between voters, from wire version 3.
+//	kindFindStored ID     kindRecords record..., committed or not. Between voters.
 //
 // Any request may be answered with kindProblem.
 const (
@@ -31,7 +30,7 @@ const (
 	kindPut
 	kindList
 	kindUnconfirmedIDs
-	kindConfirmedIDs
+	_ // Unused since wire version 2.
 	kindRecords
 	kindProblem
 	kindConfirmedList
@@ -99,7 +98,7 @@ func (u listUpdate) encode() []byte {
 
 // decodeList reads any reply to kindFetch.
 func decodeList(reply transport.Frame) (update listUpdate, err error) {
-	if reply.Kind != kindConfirmedList {
+	if reply.Kind == kindUnconfirmedIDs {
 		update.revokedIDs, err = decodeIDs(reply.Payload)
 		return update, err
 	}

@@ -74,14 +74,9 @@ func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
 	return problem.Errorf(problem.TooLarge, "the list of tokens is full with %d entries; rotate the token key, which frees those of the old key", len(entries))
 }
 
-// listEncodedRecords omits the limits for wire version 1, so that the CLI of v0.1.0 can still revoke every token.
-func (s *Server) listEncodedRecords(ctx context.Context, version wire.Version) (encoded []byte, err error) {
+func (s *Server) listEncodedRecords(ctx context.Context) (encoded []byte, err error) {
 	entries, err := s.State.ListState(ctx, keyPrefix)
 	for _, entry := range entries {
-		if record, err := decodeRecord(entry.Value); err == nil && version < wire.Version2 {
-			record.Limits = auth.Limits{}
-			entry.Value = record.encode()
-		}
 		encoded = append(encoded, entry.Value...)
 	}
 	return encoded, err

@@ -76,7 +76,7 @@ func (s *Server) serveRequest(ctx context.Context, conn *transport.Conn, request
 	case request.Kind == kindPut:
 		err = s.putRecord(ctx, request.Payload)
 	case request.Kind == kindList:
-		if reply, err = s.listEncodedRecords(ctx, conn.Version()); err == nil {
+		if reply, err = s.listEncodedRecords(ctx); err == nil {
 			err = conn.Grant().RequireLease()
 		}
 	default:
@@ -102,9 +102,6 @@ func (s *Server) sendRevocations(ctx context.Context, conn *transport.Conn) erro
 	}
 	list := s.applyReplica()
 	list.revokedIDs = s.Authenticator.ListRevocations()
-	if conn.Version() < wire.Version2 {
-		return conn.Send(kindConfirmedIDs, encodeIDs(list.revokedIDs))
-	}
 	return conn.Send(kindConfirmedList, list.encode())
 }
 

@@ -2,7 +2,6 @@ package tokenstore
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
-	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/state/logstate"
@@ -44,8 +42,7 @@ type Subscriber struct {
 // listUpdate is a confirmed list, or the confirmed changes of one.
 type listUpdate struct {
 	revokedIDs, listedIDs []auth.TokenID
-	// index is 0 if a voter of wire version 1 sent the update, which then has no listedIDs.
-	index event.Index
+	index                 event.Index
 }
 
 // Run returns when ctx ends.
@@ -82,7 +79,7 @@ func (s *Subscriber) renewLeases(ctx context.Context) {
 		if err != nil && !s.IsWithoutQuorum() {
 			s.fetchRequest.Notify()
 		}
-		if err != nil && !errors.Is(err, problem.InvalidRequest) {
+		if err != nil {
 			delay = retryBackoff.Max
 		}
 		if err != nil || maxAge == 0 {
@@ -124,7 +121,7 @@ func (s *Subscriber) applyUpdate(startTime time.Time, update listUpdate) {
 	defer s.mutex.Unlock()
 	s.index = max(s.index, update.index)
 	authenticator.AddRevocations(update.revokedIDs)
-	authenticator.AddListedTokens(update.listedIDs, update.index != 0)
+	authenticator.AddListedTokens(update.listedIDs)
 	authenticator.RenewLease(auth.Lease{StartTime: startTime, Duration: auth.LeaseDuration})
 	authenticator.RecordEndOffset(s.GetEndOffset())
 	s.endOffsetTimer.Reset(time.Until(startTime.Add(auth.LeaseDuration - endOffsetMargin)))

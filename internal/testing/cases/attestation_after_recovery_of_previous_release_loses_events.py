@@ -1,10 +1,11 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: as attestation_loses_events_of_replacement_at_same_address.py, but A runs the previous release during its interrupted recoveries.
-Expected: after a true attestation, the payments keep their offsets.
-Control: A runs the current release during them."""
+"""Steps: in a cluster of v0.2.0, the host of voter A loses power twice more while A recovers from a reboot, each time during the sync of its state file.
+The operator replaces A on a new host at its address. While D and E are down, the replacement, B and C acknowledge payments, and then go down too.
+D, E and the old host of A return with this release. If A asks for --attest-not-restored it gets that, which is true. B and C return last.
+Expected: the payments keep their offsets."""
 import time
 
-from harness import IS_CONTROL, QUORLOG, Cluster, poll_until, run_case, start_members, stop_members, wait_until
+from harness import QUORLOG, Cluster, poll_until, run_case, start_members, stop_members, wait_until
 from lib_known import cut_power, get_requested_attestation, run_recover, start_until_incarnation_is_written
 
 PREVIOUS_RELEASE = "698a258"
@@ -12,25 +13,20 @@ PREVIOUS_RELEASE = "698a258"
 
 def check_payments_survive():
     cluster = Cluster()
-    gateway = cluster.add_member("gateway")
-    gateway.executable = f"bin/quorlog-{PREVIOUS_RELEASE}"  # It keeps the feature level from rising, as during an upgrade.
-    cluster.voters[0].executable = gateway.executable
+    previous_executable = f"bin/quorlog-{PREVIOUS_RELEASE}"
+    for voter in cluster.voters:
+        voter.executable = previous_executable
     cluster.start_until_ready()
-    time.sleep(2)
-    stop_members(cluster.voters[:1])
-    cluster.voters[0].executable = QUORLOG
-    cluster.voters[0].start_process()
-    wait_until(cluster.voters[0].is_ready, "the upgraded voter to be ready")
     b = cluster.find_leader()
     a, c, d, e = [voter for voter in cluster.voters if voter is not b]
     acknowledged = b.append_events("before", 5)
     cut_power([a])
     for _ in range(2):
-        start_until_incarnation_is_written(a, QUORLOG if IS_CONTROL else gateway.executable)
+        start_until_incarnation_is_written(a, previous_executable)
         cut_power([a])
     replacement = cluster.create_replacement(a)
     replacement.ip = a.ip
-    replacement.executable = gateway.executable
+    replacement.executable = previous_executable
     replacement.start_process()
     wait_until(lambda: replacement.get_status().get("state") == "replica", "the replacement to be a replica")
     acknowledged |= b.append_events("after-replacement", 5)
@@ -38,6 +34,8 @@ def check_payments_survive():
     stop_members([d, e])
     acknowledged |= b.append_events("payment", 20)
     stop_members([replacement, b, c])
+    for voter in cluster.voters:
+        voter.executable = QUORLOG
     start_members([a, d, e])
     poll_until(lambda: get_requested_attestation(a), 10)
     time.sleep(5)

@@ -1,7 +1,7 @@
 """Concurrent lists of cursors on a small gateway that is far from the voters."""
 import collections
 
-from harness import QUORLOG, are_ready, expect, start_members, wait_until
+from harness import are_ready, expect, require, start_members, wait_until
 from lib_delay import delay_connections
 from lib_guards import run_in_threads
 from lib_kafka import create_cluster
@@ -11,12 +11,10 @@ CLIENT_COUNT = 60
 ONE_WAY_DELAY_SECONDS = 0.05
 
 
-def start_cluster(is_delayed, voter_executable=QUORLOG):
+def start_cluster(is_delayed):
     cluster = create_cluster(gateway_count=1)
     gateway = cluster.gateways[0]
     gateway.flags += ["--memory-limit", "128MiB"]
-    for voter in cluster.voters:
-        voter.executable = voter_executable
     start_members(cluster.voters)
     wait_until(lambda: are_ready(cluster.voters), "the voters to be ready")
     if is_delayed:
@@ -24,6 +22,16 @@ def start_cluster(is_delayed, voter_executable=QUORLOG):
     gateway.start_process()
     wait_until(gateway.is_ready, "the gateway to be ready")
     return cluster
+
+
+def create_cursors(member, names):
+    connection = member.create_connection()
+    for name in names:
+        connection.request("PUT", f"/v1/cursors/{name}?if_version=0", b'{"next_offset": 0}')
+        response = connection.getresponse()
+        require(response.status < 300, f"a cursor write failed: {response.read()}")
+        response.read()
+    connection.close()
 
 
 def expect_lists_succeed(gateway, get_prefix):

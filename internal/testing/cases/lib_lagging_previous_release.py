@@ -14,7 +14,7 @@ def check_verify_accepts_directory(voter_flags, rate, is_idle=False):
     for voter in cluster.voters:
         voter.executable = os.path.abspath(f"bin/quorlog-{PREVIOUS_RELEASE}")
     leader = cluster.start_until_ready().find_leader()
-    bench = start_process("bench.log", QUORLOG, "bench", "--servers", cluster.servers, "--rate", rate, "--duration", "60s", "--readers", 0)
+    bench = start_process("bench.log", leader.executable, "bench", "--servers", cluster.servers, "--rate", rate, "--duration", "60s", "--readers", 0)
     wait_until(lambda: leader.get_status().get("end_offset", 0) > 1000, "1,000 events")
     if is_idle:
         stop_processes([bench])

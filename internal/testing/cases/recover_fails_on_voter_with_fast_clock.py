@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: with two voters upgraded, all hosts lose power. Those two and one voter of v0.2.0 return with intact disks. The clock of one upgraded
+"""Steps: with two voters upgraded, all hosts lose power. Those two and one voter of v0.3.0 return with intact disks. The clock of one upgraded
 voter is 15 minutes ahead. The operator attests with the admin directory, whose token never expires.
-Expected: appends resume, as with v0.2.0.
+Expected: appends resume, as with v0.3.0.
 Control: all clocks are right."""
 import time
 
@@ -9,7 +9,7 @@ from harness import IS_CONTROL, expect, require, run_case, start_members, wait_u
 from lib_guards import SecureCluster
 from lib_known import cut_power, set_clock_offset
 
-OLD_RELEASE = "698a258"
+OLD_RELEASE = "781a785"
 
 
 def check_cluster_recovers():

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """Steps: the operator has revoked the initial admin token, and runs commands with --credentials admin --token-file FILE. With two voters upgraded,
-all hosts lose power. Those two and one voter of v0.2.0 return with intact disks, and the operator attests.
+all hosts lose power. Those two and one voter of v0.3.0 return with intact disks, and the operator attests.
 Expected: `recover` uses the signing key in --credentials, as `token create` does and as its own error message advises, and appends resume.
 Control: FILE is in the admin directory."""
 import time
@@ -9,7 +9,7 @@ from harness import IS_CONTROL, expect, require, run_case, start_members, wait_u
 from lib_guards import ADMIN_DIRECTORY, SecureCluster
 from lib_known import cut_power
 
-OLD_RELEASE = "698a258"
+OLD_RELEASE = "781a785"
 
 
 def check_cluster_recovers():

@@ -1,16 +1,16 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: the operator stops a cluster of v0.2.0, takes an image of each data directory, and reboots the hosts into the current release.
-A gateway of v0.2.0 holds the feature level. The cluster acknowledges payments. The operator then undoes the upgrade without a reboot: it
-installs v0.2.0 and puts the images back. The freshness markers in the untouched runtime directories prove that every disk lost data.
+"""Steps: the operator stops a cluster of v0.3.0, takes an image of each data directory, and reboots the hosts into the current release.
+A gateway of v0.3.0 holds the feature level. The cluster acknowledges payments. The operator then undoes the upgrade without a reboot: it
+installs v0.3.0 and puts the images back. The freshness markers in the untouched runtime directories prove that every disk lost data.
 Expected (C29): the cluster stops, and does not give the payments' offsets to other events.
-Control: v0.2.0 runs in place of the current release, and so writes the markers. VOTERS is the voter count."""
+Control: v0.3.0 runs in place of the current release, and so writes the markers. VOTERS is the voter count."""
 import os
 import signal
 
 from harness import IS_CONTROL, QUORLOG, Cluster, are_ready, expect, list_states, list_warnings, run_case, start_members, stop_members, wait_until
 from lib_known import copy_directory, set_voter_count
 
-PREVIOUS_RELEASE = "698a258"
+PREVIOUS_RELEASE = "781a785"
 PREVIOUS_EXECUTABLE = f"bin/quorlog-{PREVIOUS_RELEASE}"
 
 

@@ -1,11 +1,11 @@
 #!/usr/bin/env -S python3 -B
 """Steps: five voters of the previous release lose power. Three return with the current release, and the operator gives the attestations that they ask for.
 They lose power again, and then return to the previous release beside the other two.
-Expected: each asks once whether it was replaced, and the cluster resumes with every event. After the second power cut, none asks that again."""
+Expected: each asks for --attest-not-restored, and the cluster resumes with every event."""
 from harness import QUORLOG, Cluster, expect, poll_until, run_case, start_members, wait_until
 from lib_known import cut_power, describe_warnings, get_requested_attestation, run_recover
 
-PREVIOUS_RELEASE = "698a258"
+PREVIOUS_RELEASE = "781a785"
 
 
 def start_release(voters, executable):
@@ -28,10 +28,6 @@ def check_cluster_resumes():
     upgraded = cluster.voters[:3]
     start_release(upgraded, QUORLOG)
     wait_until(lambda: all(len(voter.get_status().get("waiting_for") or []) == 2 for voter in upgraded), "the three voters to hear each other")
-    expect_request(upgraded, "not_replaced")
-    for voter in upgraded:
-        expect(run_recover(upgraded, "--take-over", voter.name)[0] == 1, f"--take-over answered the question of {voter.name} about a replacement")
-        run_recover(upgraded, "--attest-not-replaced", voter.name)
     expect_request(upgraded, "not_restored")
     run_recover(upgraded, "--attest-not-restored")
     expect(upgraded[0].try_append(20), f"no append after the attestations: {describe_warnings(upgraded)}")

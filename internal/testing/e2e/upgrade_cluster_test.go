@@ -5,7 +5,6 @@ package e2e
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,16 +15,14 @@ import (
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
-// releasedCommits has the releases, by their highest feature level.
-var releasedCommits = map[wire.FeatureLevel]string{
-	wire.FeatureLevel1: "f52c558e4fdc67936682cfe38405ec7b8f56a308",
-	wire.FeatureLevel2: "698a258e8045232ec994c157975503f541a70e34",
-	wire.FeatureLevel3: "781a78538eaa4a2f9fe9fa89616c1c7c76771a84",
-}
+// The previous release, v0.3.0, is the only one whose members and clients can connect to this one.
+const (
+	releasedCommit = "781a78538eaa4a2f9fe9fa89616c1c7c76771a84"
+	releasedLevel  = wire.FeatureLevel3
+)
 
-// buildReleasedBinary returns the path of a binary that is built from the release of level.
-func buildReleasedBinary(t *testing.T, level wire.FeatureLevel) string {
-	releasedCommit := releasedCommits[level]
+// buildReleasedBinary returns the path of a binary that is built from releasedCommit.
+func buildReleasedBinary(t *testing.T) string {
 	if output, err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", releasedCommit+"^{commit}").CombinedOutput(); err != nil {
 		t.Fatalf("this test builds commit %s, which the checkout lacks; use a full clone, or run `git fetch --unshallow`: %v\n%s", releasedCommit, err, output)
 	}
@@ -87,24 +84,13 @@ func (c mixedCluster) listNames(role service.Role) []string {
 	return c.ListMembers().FilterByRole(role).ListNames()
 }
 
-func (c mixedCluster) requireFeatureLevelAtMost(level wire.FeatureLevel) {
+func (c mixedCluster) requireReleasedFeatureLevel() {
 	c.t.Helper()
 	for _, member := range c.ListMembers() {
 		status, err := member.FetchStatus(c.t.Context())
 		requireNoError(c.t, err)
-		if status.FeatureLevel > level {
-			c.t.Fatalf("%s has feature level %d while a member runs the released binary, expected %d", member.Name, status.FeatureLevel, level)
+		if status.FeatureLevel > releasedLevel {
+			c.t.Fatalf("%s has feature level %d while a member runs the released binary, expected %d", member.Name, status.FeatureLevel, releasedLevel)
 		}
 	}
-}
-
-func (c mixedCluster) waitForLog(name, expected string) {
-	c.t.Helper()
-	waitUntil(c.t, func() error {
-		log, err := os.ReadFile(c.GetMember(name).LogFile)
-		if err = cmp.Or(err, checkContains(string(log), expected)); err != nil {
-			return fmt.Errorf("the log of %s: %w", name, err)
-		}
-		return nil
-	})
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
@@ -23,51 +22,50 @@ const featureLevelObservation = 7 * time.Second
 
 // The cases run one after another, because each applies a fixed load in real time.
 func TestUpgradeFromTheReleasedVersion(t *testing.T) {
-	const level = wire.FeatureLevel3
-	releasedBinary := buildReleasedBinary(t, level)
+	releasedBinary := buildReleasedBinary(t)
 	isAnyMember := func(localcluster.Member) bool { return true }
 	t.Run("documented order", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 5, FollowerCount: 2, GatewayCount: 2})
 		c := startMixedCluster(t, config, releasedBinary, isAnyMember)
 		leader, replicas := c.findLeader()
-		c.upgradeUnderLoad(level, slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), replicas, []string{leader}))
+		c.upgradeUnderLoad(slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), replicas, []string{leader}))
 	})
 	t.Run("voters first", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 2, GatewayCount: 2})
 		c := startMixedCluster(t, config, releasedBinary, isAnyMember)
 		leader, replicas := c.findLeader()
-		c.upgradeUnderLoad(level, slices.Concat([]string{leader}, replicas, c.listNames(service.RoleFollower), c.listNames(service.RoleGateway)))
+		c.upgradeUnderLoad(slices.Concat([]string{leader}, replicas, c.listNames(service.RoleFollower), c.listNames(service.RoleGateway)))
 	})
 	t.Run("TLS and an archive", func(t *testing.T) {
 		config := planArchiveCluster(t, newArchiveDirectory(t))
 		config.IsSecure, config.FollowerCount, config.GatewayCount = true, 2, 2
 		config.BasePort = reserveBasePort(t, config.CountMembers())
 		c := startMixedCluster(t, config, releasedBinary, isAnyMember)
-		c.upgradeUnderLoad(level, slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), c.listNames(service.RoleVoter)))
+		c.upgradeUnderLoad(slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), c.listNames(service.RoleVoter)))
 		c.requireRestoreKeepsFeatureLevel(config)
 	})
 	t.Run("released members cannot join a new cluster", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 1, GatewayCount: 2})
-		startMixedCluster(t, config, releasedBinary, func(localcluster.Member) bool { return false }).requireReleasedMembersAreRefused(level)
+		startMixedCluster(t, config, releasedBinary, func(localcluster.Member) bool { return false }).requireReleasedMembersAreRefused()
 	})
 	t.Run("a cluster that forms with a released voter starts at its level", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, GatewayCount: 1})
 		c := startMixedCluster(t, config, releasedBinary, func(member localcluster.Member) bool { return member.Name == "voter-3" })
 		c.appendFiller(1)
 		c.requireEqualLogs()
-		c.requireFeatureLevelAtMost(level)
+		c.requireReleasedFeatureLevel()
 	})
 }
 
 // upgradeUnderLoad upgrades the members in the order of names, while clients of both releases
 // append and read, and verify what they were told.
-func (c mixedCluster) upgradeUnderLoad(releasedLevel wire.FeatureLevel, names []string) {
+func (c mixedCluster) upgradeUnderLoad(names []string) {
 	c.startReleasedCommand("append", "--request-id", "before", "data").waitForExit(0, "offset 0")
 	c.startReleasedCommand("cursors", "set", "billing", "1").waitForExit(0, "")
 	releasedTail := c.startReleasedCommand("tail", "--cursor", "audit", "--format", "jsonl")
 	load := c.startLoad()
 	restartMember := func(binary, name string) {
-		c.requireFeatureLevelAtMost(releasedLevel)
+		c.requireReleasedFeatureLevel()
 		releasedLoad := c.startReleasedLoad()
 		c.restartWithBinary(binary, name)
 		load.waitForProgress()
@@ -127,11 +125,13 @@ func (c mixedCluster) requireReleasedReadersGetTheLog(tail *testProcess, filterF
 	}
 }
 
-// eventLine has fields that every release prints.
+// eventLine has fields that both releases print.
 type eventLine struct {
 	Offset    uint64 `json:"offset"`
 	RequestID string `json:"request_id"`
 	Data      string `json:"data"`
+	Topic     string `json:"topic"`
+	Writer    string `json:"writer"`
 }
 
 // decodeEventLines skips the messages of standard error.
@@ -163,7 +163,7 @@ func (c mixedCluster) requireRestoreKeepsFeatureLevel(config localcluster.Config
 	restored.requireCursor("billing", 1)
 }
 
-func (c mixedCluster) requireReleasedMembersAreRefused(releasedLevel wire.FeatureLevel) {
+func (c mixedCluster) requireReleasedMembersAreRefused() {
 	c.appendFiller(1)
 	c.requireEqualLogs() // A replica outside the append's majority may not have stored any batch yet.
 	leader, replicas := c.findLeader()
@@ -176,11 +176,7 @@ func (c mixedCluster) requireReleasedMembersAreRefused(releasedLevel wire.Featur
 		}
 		linkBinary(c.t, c.releasedBinary, member)
 		requireNoError(c.t, restart(name))
-		if releasedLevel == wire.FeatureLevel1 {
-			c.waitForLog(name, fmt.Sprintf("too old for the cluster, which has feature level %d", wire.MaxFeatureLevel))
-		} else {
-			c.waitForStatus(hasWarning("this member's release is too old; upgrade this member"), name)
-		}
+		c.waitForStatus(hasWarning("this member's release is too old; upgrade this member"), name)
 		c.waitForStatus(func(s service.Status) bool { return !s.IsReady && s.EndOffset == 0 }, name)
 		requireStatusCode(c.t, sendHTTP(c.t, http.MethodGet, member.HTTPURL+"/v1/events?from=0", "", ""), http.StatusServiceUnavailable)
 	}

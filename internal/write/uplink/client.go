@@ -60,8 +60,6 @@ type Client struct {
 	relay        relayPeer
 	pacer        flushPacer
 	verdict      slowgateway.HealthStatus
-	// unsupportedCopies is empty outside applyInput.
-	unsupportedCopies []forward.TransmissionID
 	// slowEvidence is the last argument of ReportSlowness.
 	slowEvidence string
 	// timer fires at timerDeadline, which is never after the deadline of forwarder or pacer. It is nil until Run.
@@ -187,7 +185,6 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 	now := clock.Now()
 	input(now)
 	c.queueEffects(now, work)
-	c.refuseUnsupportedCopies(now, work)
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
 	if deadline := min(c.forwarder.NextDeadline(), c.pacer.getDeadline()); deadline < c.timerDeadline && c.timer != nil {
 		c.timerDeadline = deadline
@@ -202,7 +199,7 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	effects := c.forwarder.TakeEffects()
 	for i := range effects.Sends {
 		peer := c.peers[effects.Sends[i].Voter]
-		c.queueRequest(peer.conn, effects.Sends[i].Request)
+		queueMessage(peer.conn, kindRequest, encodeRequest, effects.Sends[i].Request)
 		c.pacer.addRequest(peer.conn, work)
 	}
 	c.pacer.flushIfDue(now, c.forwarder.GetFlushInterval(now), work)

@@ -12,7 +12,7 @@ import (
 //	to the relay    ping     time u64
 //	                request  as on transport.ChannelUplink, and only with forward.KindAppend
 //	from the relay  pong     the ping's time u64 | has route bool |
-//	                         from wire version 2, if the relay has a leader: leader hash u64
+//	                         if the relay has a leader: leader hash u64
 //	                reply    as on transport.ChannelUplink
 const (
 	kindRelayPing transport.Kind = iota + 32

@@ -14,7 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
@@ -120,7 +119,7 @@ func (c *Client) runRelayConnection(ctx context.Context, target service.Endpoint
 	defer conn.Abort()
 	defer context.AfterFunc(ctx, conn.Abort)()
 	c.applyInput(func(now clock.Instant) {
-		c.relay.conn, c.relay.isAdmitted = conn, conn.Version() < wire.Version2
+		c.relay.conn, c.relay.isAdmitted = conn, false
 		c.forwarder.ConnectRelay(now, target.Name)
 	})
 	defer c.applyInput(func(now clock.Instant) {
@@ -177,7 +176,7 @@ func (c *Client) getLeaderHashLocked() uint64 {
 
 func (c *Client) queueRelayEffects(now clock.Instant, effects *forward.Effects[completion], work *deferredWork) {
 	for i := range effects.RelaySends {
-		c.queueRequest(c.relay.conn, effects.RelaySends[i])
+		queueMessage(c.relay.conn, kindRequest, encodeRequest, effects.RelaySends[i])
 		work.addFlush(c.relay.conn)
 	}
 	if effects.PingsRelay {

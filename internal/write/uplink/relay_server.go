@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
@@ -47,9 +46,7 @@ func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame)
 		c.mutex.Lock()
 		pong := relayPong{Pong: c.forwarder.AnswerPing(pingTime)}
 		pong.HasRoute = pong.HasRoute && c.slowEvidence == ""
-		if conn.Version() >= wire.Version2 {
-			pong.leaderHash = c.getLeaderHashLocked()
-		}
+		pong.leaderHash = c.getLeaderHashLocked()
 		c.mutex.Unlock()
 		queueMessage(conn, kindPong, encodePong, pong)
 		conn.Flush()
