@@ -28,7 +28,7 @@ import (
 //	   payload block           the payloads in directory order, as Codec encodes them
 //
 // The directory lets voters index request IDs without decoding events. A batch with no
-// appends starts each term and takes no offset. Topics and writers add an entry; see Batch.getExtension.
+// appends starts each term and takes no offset. Topics and writers add entries; see extension.go.
 //
 // The version is a wire.FeatureLevel. The cluster has at least that level once the batch is
 // committed; later batches may have a lower version.

@@ -20,23 +20,30 @@ type DirectoryEntry struct {
 // directoryEncoder is reusable memory.
 type directoryEncoder struct {
 	entries wire.Encoder
-	topics  topicListEncoder
+	topics  topicEncoder
 }
 
-func (e *directoryEncoder) appendDirectory(buffer []byte, writerRunsLength int, appends []Append) []byte {
+// appendDirectory takes the uncompressed lengths of the writer runs and of the appends' payloads.
+func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch, writerRunsLength, payloadBytes int) []byte {
 	defer e.topics.reset()
-	e.entries.Buffer = e.entries.Buffer[:0]
-	for i := range appends {
-		request := &appends[i]
+	e.entries.Buffer, e.topics.getPartitionCount = e.entries.Buffer[:0], draft.FindPartitionCount
+	for i := range draft.Appends {
+		request := &draft.Appends[i]
 		e.entries.PutString(request.RequestID)
 		finishDirectoryEntry(&e.entries, request.EventCount, len(request.Payload), request.HashContent())
 		// Hashing has loaded the payload into the CPU's cache. A separate pass would wait for memory twice for each append.
-		e.topics.addTopics(request)
+		e.topics.addAppend(request)
 	}
-	encoder := wire.Encoder{Buffer: buffer}
-	if len(e.topics.Buffer) > 0 || writerRunsLength > 0 {
-		encoder.PutBytes(e.topics.Buffer)
+	encoder := wire.Encoder{Buffer: header}
+	if topicList := e.topics.encodeTopicList(); len(topicList) > 0 || writerRunsLength > 0 {
+		encoder.PutBytes(topicList)
 		finishDirectoryEntry(&encoder, 0, writerRunsLength, 0)
+	}
+	const maxEntryOverheadBytes = 16
+	freeBytes := MaxBatchBytes - len(encoder.Buffer) - len(e.entries.Buffer) - writerRunsLength - payloadBytes - maxEntryOverheadBytes
+	if summary := e.topics.encodeSummary(); len(summary) > 0 && len(summary) <= freeBytes {
+		encoder.PutBytes(summary)
+		finishDirectoryEntry(&encoder, 0, 0, partitionSummaryKind)
 	}
 	return append(encoder.Buffer, e.entries.Buffer...)
 }

@@ -15,7 +15,7 @@ const MaxAutomaticTopics = 1000
 //	as its request ID  topic bytes...   the distinct topics, which voters register without decoding events
 //	as its payload     (append count uvarint | writer bytes)...   compressed with the other payloads
 //
-// Its content hash is 0.
+// Its content hash is 0. partition_summary.go has the entry that may follow it.
 
 // getExtension returns the zero value if the batch has no extension.
 func (b Batch) getExtension() DirectoryEntry {
@@ -45,33 +45,6 @@ func (b Batch) MayHaveTopic(topic string) bool {
 		}
 	}
 	return listedCount >= MaxAutomaticTopics
-}
-
-// topicListEncoder writes what Batch.IterateTopics reads. The zero value is ready to use.
-type topicListEncoder struct {
-	wire.Encoder
-	isListed map[string]bool
-	// previous spares most appends the lookup in isListed.
-	previous string
-}
-
-func (e *topicListEncoder) addTopics(request *Append) {
-	for topic := range request.IterateTopics {
-		if topic != e.previous && topic != "" && !e.isListed[topic] && len(e.isListed) < MaxAutomaticTopics {
-			if e.isListed == nil {
-				e.isListed = map[string]bool{}
-			}
-			e.isListed[topic] = true
-			e.PutString(topic)
-		}
-		e.previous = topic
-	}
-}
-
-// reset also releases the payloads that the topics alias.
-func (e *topicListEncoder) reset() {
-	clear(e.isListed)
-	e.Buffer, e.previous = e.Buffer[:0], ""
 }
 
 // appendWriterRuns appends nothing if no append has a writer.

@@ -23,6 +23,9 @@ type UnencodedBatch struct {
 	Appends []Append
 	// ControlRecords are an alternative to Appends, with the same bound.
 	ControlRecords []ControlRecord
+	// FindPartitionCount, unless nil, gives the batch a partition summary. It returns the count of a registered topic,
+	// or 0 for any topic, which only makes the summary longer. It must not block.
+	FindPartitionCount func(topic string) int
 }
 
 // DetachedBatch is an encoded batch that lacks the header fields which depend on its predecessor.
@@ -60,7 +63,8 @@ func (d *UnencodedBatch) Encode(codec Codec) DetachedBatch {
 	buffers := encodeBufferPool.Get().(*encodeBuffers)
 	defer encodeBufferPool.Put(buffers)
 	buffers.writerRuns = appendWriterRuns(buffers.writerRuns[:0], d.Appends)
-	buffers.prefix = buffers.directory.appendDirectory(append(buffers.prefix[:0], make([]byte, BatchHeaderBytes)...), len(buffers.writerRuns), d.Appends)
+	header := append(buffers.prefix[:0], make([]byte, BatchHeaderBytes)...)
+	buffers.prefix = buffers.directory.appendDirectory(header, d, len(buffers.writerRuns), payloadBytes)
 	directoryLength := len(buffers.prefix) - BatchHeaderBytes
 	buffers.prefix = appendControlRecords(buffers.prefix, d.ControlRecords)
 	buffers.parts = append(buffers.parts[:0], buffers.prefix)

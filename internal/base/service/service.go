@@ -21,6 +21,7 @@ type Backend struct {
 	RequestFinder
 	CursorStore
 	TopicRegistry
+	PartitionEndFinder
 	Inspector
 	ElectionReporter
 	ReplicaReporter

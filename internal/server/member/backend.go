@@ -24,6 +24,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 		backend.Inspector = cursorInspector{Inspector: adapter, addCursorStatus: role.AddCursorStatus}
 	}
 	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
+	backend.PartitionEndFinder = logstate.EndFinder{Uplink: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
 	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, Topics: backend.TopicRegistry}

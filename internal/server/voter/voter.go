@@ -148,7 +148,8 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
-		GroupReplies: func(deliver func()) { c.uplinkServer.GroupReplies(deliver) }, ConfirmCommit: leaderService{consensus: c}.ConfirmCommit,
+		FindPartitionCount: func(topic string) int { return c.state.FindPartitionCount(topic) },
+		GroupReplies:       func(deliver func()) { c.uplinkServer.GroupReplies(deliver) }, ConfirmCommit: leaderService{consensus: c}.ConfirmCommit,
 	})
 	c.state = openState(host, c.log, c.tieredLog.Base)
 	c.features = newFeatureLevel(c, image.Committed.Index)

@@ -34,11 +34,18 @@ type Machine struct {
 	results      resultWindow
 	// featureLevel is the highest among the batches through log position.
 	featureLevel wire.FeatureLevel
+	// topicEnds has the names of topics as its keys. It is empty below feature level 4.
+	topicEnds map[string]*topicEnds
+	// summary is reusable memory for Apply.
+	summary event.PartitionSummary
 }
 
 // NewMachine returns the state of a log that has no control record through log position.
 func NewMachine(logPosition event.LogPosition) *Machine {
-	return &Machine{logPosition: logPosition, featureLevel: wire.FeatureLevel1, entries: map[string]service.StateEntry{}, patternUsages: map[string]usage{}, results: resultWindow{byNonce: map[uint64]result{}}}
+	return &Machine{
+		logPosition: logPosition, featureLevel: wire.FeatureLevel1, entries: map[string]service.StateEntry{}, patternUsages: map[string]usage{},
+		results: resultWindow{byNonce: map[uint64]result{}}, topicEnds: map[string]*topicEnds{},
+	}
 }
 
 // LogPosition describes the last applied batch.
@@ -81,8 +88,17 @@ func (m *Machine) Apply(batch event.Batch) error {
 	if err != nil {
 		return err
 	}
+	defer m.summary.Reset()
+	if err := m.summary.Decode(batch); err != nil {
+		return err
+	}
+	previousLevel := m.featureLevel
 	m.logPosition, m.featureLevel = batch.LogPosition(), max(m.featureLevel, batch.FeatureLevel())
+	if previousLevel < wire.FeatureLevel4 && m.featureLevel >= wire.FeatureLevel4 {
+		m.startCountingAll(batch.FirstOffset())
+	}
 	m.registerTopics(batch)
+	m.countEvents(batch)
 	for _, record := range records {
 		if !m.IsDecided(record.Ticket) && validateWrite(record.StateWrite) == nil {
 			m.results.add(record.Ticket.Nonce, result{verdict: m.applyRecord(record), index: m.logPosition.Index})
@@ -108,6 +124,10 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		return verdictSuperseded
 	case !m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.logPosition.Index}, !exists && record.Value != nil):
 		return verdictOverQuota
+	case !exists:
+		m.startCountingCreated(record.Key)
+	case record.Value == nil && strings.HasPrefix(record.Key, TopicPrefix):
+		delete(m.topicEnds, strings.TrimPrefix(record.Key, TopicPrefix))
 	}
 	return verdictApplied
 }

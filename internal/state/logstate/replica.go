@@ -53,6 +53,8 @@ type Replica struct {
 	changed notify.Broadcast
 	// recentCommit belongs to Server.
 	recentCommit recentCommit
+	// partitionCounts caches FindPartitionCount for machine.
+	partitionCounts sync.Map
 
 	mutex   sync.Mutex
 	machine *Machine
@@ -173,6 +175,7 @@ func (r *Replica) discardStateLocked(cause error) {
 
 func (r *Replica) replaceMachineLocked(machine *Machine) {
 	r.machine, r.replayBytes = machine, r.replayBytes+checkpointReplayBytes
+	r.partitionCounts.Clear()
 	r.cancelRead()
 }
 

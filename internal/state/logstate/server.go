@@ -21,6 +21,8 @@ import (
 //	operationListChanges u8 | prefix bytes | after index uvarint | max age ns uvarint
 //	                                        index uvarint | entries
 //	operationListSmall u8 | prefix bytes    entries, or problem.TooLarge above budget.SmallListBytes (wire version 3)
+//	operationFindPartitionEnds u8 | topic bytes...
+//	                                        log end uvarint | topic ends... (wire version 4)
 const (
 	operationWrite uint8 = iota + 1
 	operationGet
@@ -28,6 +30,7 @@ const (
 	operationSnapshot
 	operationListChanges
 	operationListSmall
+	operationFindPartitionEnds uint8 = 9
 )
 
 // Caller executes encoded calls on the leader.
@@ -46,7 +49,10 @@ type Server struct {
 
 // CallState implements Caller.
 func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
-	if decoder := wire.NewDecoder(request); decoder.ReadUint8() == operationListChanges {
+	switch decoder := wire.NewDecoder(request); decoder.ReadUint8() {
+	case operationFindPartitionEnds:
+		return s.servePartitionEnds(ctx, decoder)
+	case operationListChanges:
 		query := decodeChangeQuery(decoder)
 		if err := decoder.Finish(); err != nil {
 			return nil, problem.Convert(err, problem.InvalidRequest)

@@ -10,7 +10,7 @@ import (
 // Its version is the feature level, so a voter whose binary is too old for that refuses to start.
 //
 //	version u8 | log position | 256 deletion indexes uvarint | entries | evicted index uvarint |
-//	result count uvarint | (nonce u64, verdict u8, index uvarint)... in log order
+//	result count uvarint | (nonce u64, verdict u8, index uvarint)... in log order | topic ends..., from level 4
 func (m *Machine) Encode() []byte {
 	var encoder wire.Encoder
 	encoder.PutUint8(uint8(m.featureLevel))
@@ -27,6 +27,7 @@ func (m *Machine) Encode() []byte {
 		encoder.PutUint8(uint8(stored.verdict))
 		encoder.PutUvarint(uint64(stored.index))
 	}
+	m.encodeAllTopicEnds(&encoder)
 	return encoder.Buffer
 }
 
@@ -55,6 +56,7 @@ func Decode(snapshot []byte) (*Machine, error) {
 		}
 		m.results.add(nonce, decoded)
 	}
+	m.decodeAllTopicEnds(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}

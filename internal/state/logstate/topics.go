@@ -43,5 +43,6 @@ func (m *Machine) registerTopics(batch event.Batch) {
 		}
 		created := service.Topic{PartitionCount: service.DefaultPartitionCount, FirstOffset: batch.FirstOffset()}
 		m.storeEntry(service.StateEntry{Key: TopicPrefix + name, Value: EncodeTopic(created), Version: batch.Index()}, true)
+		m.startCounting(TopicPrefix+name, 0)
 	}
 }

@@ -48,7 +48,10 @@ func (l *Log) NewBackend() service.Backend {
 		Members: []service.Member{},
 	}
 	topics := topic.NewRegistry(l.topics, l, GetMaxFeatureLevel)
-	return service.Backend{Appender: l, Reader: l, RequestFinder: l, TopicRegistry: topics, Inspector: member, Recoverer: member, Resources: budget.NewResources(budget.Limits{})}
+	return service.Backend{
+		Appender: l, Reader: l, RequestFinder: l, TopicRegistry: topics, PartitionEndFinder: l, Inspector: member, Recoverer: member,
+		Resources: budget.NewResources(budget.Limits{}),
+	}
 }
 
 // GetMaxFeatureLevel returns the level of a cluster without old members.

@@ -31,19 +31,22 @@ type Log struct {
 	PageBytes int
 	// Codec compresses the batches that are committed afterwards.
 	Codec event.Codec
+	// CountedFrom is where the log rises to feature level 4. Set it before the first FindPartitionEnds.
+	CountedFrom event.Offset
 
 	mutex       sync.Mutex
 	batches     []event.Batch
 	logPosition event.LogPosition
 	requests    map[string]storedRequest
 	topics      *State
+	topicEnds   map[string]service.TopicEnds
 	// extended is notified on each commit.
 	extended notify.Broadcast
 }
 
 // NewLog returns an empty Log.
 func NewLog() *Log {
-	return &Log{PageBytes: 1 << 20, requests: make(map[string]storedRequest), topics: NewState(logstate.MaxTopicKeys)}
+	return &Log{PageBytes: 1 << 20, requests: map[string]storedRequest{}, topics: NewState(logstate.MaxTopicKeys), topicEnds: map[string]service.TopicEnds{}}
 }
 
 // Append implements service.Appender.

@@ -60,6 +60,8 @@ type Config struct {
 	Codec event.Codec
 	// GetFeatureLevel returns the highest committed level. It must not block.
 	GetFeatureLevel func() wire.FeatureLevel
+	// FindPartitionCount is as in event.UnencodedBatch. It applies from feature level 4.
+	FindPartitionCount func(topic string) int
 	// Propose appends a batch to the replicated log. It returns false only if the voter no
 	// longer leads the batch's term; the batch then exists nowhere. It may call the Pipeline.
 	Propose func(event.Batch) bool

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // proposer encodes the drafts of one term in parallel, and proposes them in order. That keeps
@@ -28,6 +29,9 @@ func newProposer(config *Config, rejected notify.Signal, logPosition event.LogPo
 func (p *proposer) startProposal(draft *event.UnencodedBatch) {
 	previousLogPosition, ownLogPosition := p.lastLogPosition, make(chan event.LogPosition, 1)
 	p.lastLogPosition = ownLogPosition
+	if p.config.GetFeatureLevel() >= wire.FeatureLevel4 {
+		draft.FindPartitionCount = p.config.FindPartitionCount
+	}
 	go func() {
 		encoded := draft.Encode(p.config.Codec)
 		batch := encoded.AttachTo(<-previousLogPosition)

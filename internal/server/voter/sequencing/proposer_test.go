@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/server/voter/node"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -16,7 +17,7 @@ import (
 func TestProposerKeepsTheOrderOfDraftsAndStopsAtARejection(t *testing.T) {
 	const draftCount, acceptedCount = 20, 15
 	var logPosition event.LogPosition
-	proposer := newProposer(&Config{Codec: event.CodecZstd, Propose: func(batch event.Batch) bool {
+	proposer := newProposer(&Config{Codec: event.CodecZstd, GetFeatureLevel: func() wire.FeatureLevel { return wire.MaxFeatureLevel }, Propose: func(batch event.Batch) bool {
 		if !batch.Follows(logPosition) || batch.CommitIndex() != logPosition.Index {
 			t.Errorf("draft %d was proposed as batch %d after batch %d", batch.CommitIndex(), batch.Index(), logPosition.Index)
 		}

@@ -1,0 +1,139 @@
+package logstate
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// topicEnds is service.TopicEnds for a registered topic. From feature level 4 a Machine has one for each.
+type topicEnds struct {
+	partitionCount int
+	countedFrom    event.Offset
+	partitions     []service.PartitionEnd
+}
+
+// restartCount follows events of which no summary has the partitions. All of those precede offset.
+func (t *topicEnds) restartCount(offset event.Offset) { t.countedFrom, t.partitions = offset, nil }
+
+// startCounting follows the registration of the topic with key, or the rise to feature level 4.
+func (m *Machine) startCounting(key string, countedFrom event.Offset) {
+	if registered, err := DecodeTopic(m.entries[key]); err == nil && m.featureLevel >= wire.FeatureLevel4 {
+		m.topicEnds[strings.Clone(registered.Name)] = &topicEnds{partitionCount: registered.PartitionCount, countedFrom: countedFrom}
+	}
+}
+
+// startCountingAll follows the rise to feature level 4. Earlier snapshots have no counts, so no voter may count an earlier event.
+func (m *Machine) startCountingAll(countedFrom event.Offset) {
+	for key := range m.entries {
+		if strings.HasPrefix(key, TopicPrefix) {
+			m.startCounting(key, countedFrom)
+		}
+	}
+}
+
+// startCountingCreated follows a record that has created key. Beyond event.MaxAutomaticTopics, a topic may have earlier events.
+func (m *Machine) startCountingCreated(key string) {
+	switch {
+	case !strings.HasPrefix(key, TopicPrefix):
+	case m.usages[findNamespace(TopicPrefix)].keyCount > event.MaxAutomaticTopics:
+		m.startCounting(key, m.logPosition.EndOffset)
+	default:
+		m.startCounting(key, 0)
+	}
+}
+
+// countEvents takes the batch whose summary m.summary has.
+func (m *Machine) countEvents(batch event.Batch) {
+	if len(m.summary.Topics) == 0 {
+		m.restartCounts(batch)
+	}
+	for _, summary := range m.summary.Topics {
+		switch ends := m.topicEnds[summary.Topic]; {
+		case ends == nil:
+		case summary.PartitionCount != 0 && summary.PartitionCount != ends.partitionCount:
+			// The leader had a checkpoint of another history, and had not yet compared it with its log.
+			ends.restartCount(batch.EndOffset())
+		default:
+			ends.addTallies(summary.Tallies, batch.FirstOffset())
+		}
+	}
+}
+
+func (t *topicEnds) addTallies(tallies []event.PartitionTally, firstOffset event.Offset) {
+	if t.partitions == nil {
+		t.partitions = make([]service.PartitionEnd, t.partitionCount)
+	}
+	for _, tally := range tallies {
+		current := &t.partitions[tally.PartitionHash%uint32(t.partitionCount)]
+		current.EventCount, current.EndOffset = current.EventCount+uint64(tally.EventCount), max(current.EndOffset, firstOffset+event.Offset(tally.End))
+	}
+}
+
+// restartCounts takes a batch without a summary. A leader builds those until it has learned that the level has risen.
+func (m *Machine) restartCounts(batch event.Batch) {
+	listedCount := 0
+	for name := range batch.IterateTopics {
+		if ends := m.topicEnds[name]; ends != nil {
+			ends.restartCount(batch.EndOffset())
+		}
+		listedCount++
+	}
+	if listedCount >= event.MaxAutomaticTopics {
+		for _, ends := range m.topicEnds {
+			ends.restartCount(batch.EndOffset())
+		}
+	}
+}
+
+// GetTopicEnds returns a result that is valid until the next Apply. It counts no event of a topic that is not registered.
+func (m *Machine) GetTopicEnds(name string) service.TopicEnds {
+	result := service.TopicEnds{LogEnd: m.logPosition.EndOffset, CountedFrom: m.logPosition.EndOffset}
+	if ends := m.topicEnds[name]; ends != nil {
+		result.CountedFrom, result.Partitions = ends.countedFrom, ends.partitions
+	}
+	return result
+}
+
+// encodeTopicEnds writes:
+//
+//	counted from uvarint | partition count uvarint, or 0 | (event count uvarint | end offset uvarint)...
+func encodeTopicEnds(encoder *wire.Encoder, ends service.TopicEnds) {
+	encoder.PutUvarint(uint64(ends.CountedFrom))
+	encoder.PutUvarint(uint64(len(ends.Partitions)))
+	for _, current := range ends.Partitions {
+		encoder.PutUvarint(current.EventCount)
+		encoder.PutUvarint(uint64(current.EndOffset))
+	}
+}
+
+func decodeTopicEnds(decoder *wire.Decoder, logEnd event.Offset) service.TopicEnds {
+	ends := service.TopicEnds{LogEnd: logEnd, CountedFrom: event.Offset(decoder.ReadUvarint())}
+	for range min(decoder.ReadCount(), event.MaxPartitionCount) {
+		ends.Partitions = append(ends.Partitions, service.PartitionEnd{EventCount: decoder.ReadUvarint(), EndOffset: event.Offset(decoder.ReadUvarint())})
+	}
+	return ends
+}
+
+// encodeAllTopicEnds writes the ends of each registered topic, sorted by name, and nothing below feature level 4.
+func (m *Machine) encodeAllTopicEnds(encoder *wire.Encoder) {
+	for _, name := range slices.Sorted(maps.Keys(m.topicEnds)) {
+		encodeTopicEnds(encoder, m.GetTopicEnds(name))
+	}
+}
+
+// decodeAllTopicEnds follows the decoding of the entries.
+func (m *Machine) decodeAllTopicEnds(decoder *wire.Decoder) {
+	m.startCountingAll(0)
+	for _, name := range slices.Sorted(maps.Keys(m.topicEnds)) {
+		ends, decoded := m.topicEnds[name], decodeTopicEnds(decoder, m.logPosition.EndOffset)
+		if count := len(decoded.Partitions); count != 0 && count != ends.partitionCount {
+			decoder.Failf("topic %q has the ends of %d partitions, expected %d", name, count, ends.partitionCount)
+		}
+		ends.countedFrom, ends.partitions = decoded.CountedFrom, decoded.Partitions
+	}
+}
