@@ -102,9 +102,18 @@ func (c *Client) WriteRecord(ctx context.Context, record event.ControlRecord) (e
 	}
 }
 
-// GetEntry returns problem.NotFound for an absent key.
+// GetEntry returns problem.NotFound for an absent key. Like ListState, it omits attachments under KafkaGroupPrefix.
 func (c *Client) GetEntry(ctx context.Context, key string) (service.StateEntry, error) {
-	entries, err := c.readEntries(ctx, operationGet, key)
+	return c.readEntry(ctx, operationGet, key)
+}
+
+// GetWholeEntry is GetEntry with any attachment. It needs feature level 4.
+func (c *Client) GetWholeEntry(ctx context.Context, key string) (service.StateEntry, error) {
+	return c.readEntry(ctx, operationGetWhole, key)
+}
+
+func (c *Client) readEntry(ctx context.Context, operation uint8, key string) (service.StateEntry, error) {
+	entries, err := c.readEntries(ctx, operation, key)
 	if err != nil {
 		return service.StateEntry{}, err
 	} else if len(entries) == 0 {
@@ -124,15 +133,6 @@ func (c *Client) ListState(ctx context.Context, prefix string) ([]service.StateE
 		return nil, service.ErrLargeList
 	}
 	return entries, err
-}
-
-// FetchSnapshot returns a copy of the leader's whole state.
-func (c *Client) FetchSnapshot(ctx context.Context) (*Machine, error) {
-	reply, err := c.callRead(ctx, operationSnapshot, "")
-	if err != nil {
-		return nil, err
-	}
-	return Decode(reply)
 }
 
 func (c *Client) readEntries(ctx context.Context, operation uint8, key string) ([]service.StateEntry, error) {

@@ -19,10 +19,11 @@ const (
 )
 
 // KafkaGroupPrefix and a name form a key that exists while that Kafka group may have consumers.
+// Below feature level 4 these keys share the quota of KafkaPrefix.
 const KafkaGroupPrefix = KafkaPrefix + "group/"
 
 // The limits. They decide which records take effect, so all voters must agree on them. They also
-// keep a snapshot within one transport frame.
+// keep each list within one transport frame, and a snapshot too below feature level 4.
 const (
 	MaxKeyBytes       = 512
 	MaxValueBytes     = 64 << 10
@@ -37,26 +38,37 @@ const (
 	// From feature level 2 these apply to TokenPrefix. During a rotation each client has two tokens.
 	MaxTokenKeys  = 30_000
 	MaxTokenBytes = 4 << 20
+	// From feature level 4 these apply to KafkaGroupPrefix.
+	MaxGroupKeys  = 10_000
+	MaxGroupBytes = 2 << 20
+	// These bound one attachment. See attachmentQuotas for their sums.
+	MaxCursorAttachmentBytes = 4 << 10
+	MaxGroupAttachmentBytes  = 2 << 20
 
 	// entryOverheadBytes covers an encoded entry's length prefixes and version.
 	entryOverheadBytes = 16
 )
 
-var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaPrefix, TokenPrefix, TopicPrefix}
+var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaGroupPrefix, KafkaPrefix, TokenPrefix, TopicPrefix}
 
-// findNamespace returns the index of key's prefix in namespaces, or -1.
+// findNamespace returns the index of key's first prefix in namespaces, or -1.
 func findNamespace(key string) int {
 	return slices.IndexFunc(namespaces[:], func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 func validateWrite(write event.StateWrite) error {
+	value, attachment := detachFromKey(write.Key, write.Value)
 	switch keyBytes := max(len(write.Key), len(write.Condition.Key)); {
 	case keyBytes > MaxKeyBytes:
 		return problem.Errorf(problem.TooLarge, "the key has %d bytes and the limit is %d; use a shorter one", keyBytes, MaxKeyBytes)
 	case findNamespace(write.Key) < 0:
 		return problem.Errorf(problem.InvalidRequest, "key %q has an unknown prefix; use one of %q", write.Key, namespaces)
-	case len(write.Value) > MaxValueBytes:
-		return problem.Errorf(problem.TooLarge, "the value of %q has %d bytes and the limit is %d; use a smaller one", write.Key, len(write.Value), MaxValueBytes)
+	case len(value) > MaxValueBytes:
+		return problem.Errorf(problem.TooLarge, "the value of %q has %d bytes and the limit is %d; use a smaller one", write.Key, len(value), MaxValueBytes)
+	case attachment != nil:
+		if maxBytes := attachmentQuotas[namespaces[findNamespace(write.Key)]].maxBytes; len(attachment) > maxBytes {
+			return problem.Errorf(problem.TooLarge, "the attachment of %q has %d bytes and the limit is %d; use a smaller one", write.Key, len(attachment), maxBytes)
+		}
 	}
 	return nil
 }

@@ -24,7 +24,9 @@ type Machine struct {
 	logPosition event.LogPosition
 	entries     map[string]service.StateEntry
 	usages      [len(namespaces)]usage
-	// patternUsages has the results of GetCursorPattern as its keys.
+	// attachmentBytes holds the sum of attachmentQuota.getChargedBytes for each namespace.
+	attachmentBytes [len(namespaces)]int
+	// patternUsages has the results of getCursorPattern as its keys.
 	patternUsages map[string]usage
 	// deletionIndexes holds the index of the latest deletion in each hash bucket of keys. Unlike
 	// tombstones it is bounded, and a collision only costs a writer one retry.
@@ -96,6 +98,7 @@ func (m *Machine) Apply(batch event.Batch) error {
 	m.logPosition, m.featureLevel = batch.LogPosition(), max(m.featureLevel, batch.FeatureLevel())
 	if previousLevel < wire.FeatureLevel4 && m.featureLevel >= wire.FeatureLevel4 {
 		m.startCountingAll(batch.FirstOffset())
+		m.recountPatterns()
 	}
 	m.registerTopics(batch)
 	m.countEvents(batch)
@@ -122,8 +125,10 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		return verdictConditionFailed
 	case modificationIndex > record.Ticket.BaseIndex:
 		return verdictSuperseded
-	case !m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.logPosition.Index}, !exists && record.Value != nil):
-		return verdictOverQuota
+	}
+	switch stored := m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.logPosition.Index}, !exists && record.Value != nil); {
+	case stored != verdictApplied:
+		return stored
 	case !exists:
 		m.startCountingCreated(record.Key)
 	case record.Value == nil && strings.HasPrefix(record.Key, TopicPrefix):
@@ -135,9 +140,9 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 func hashKey(key string) uint8 { return uint8(xxh3.HashString(key)) }
 
 // storeEntry copies entry, or deletes its key if Value is nil, unless that exceeds the quota.
-func (m *Machine) storeEntry(entry service.StateEntry, isCreation bool) (isStored bool) {
-	if !m.chargeQuota(entry.Key, m.entries[entry.Key].Value, entry.Value, isCreation) {
-		return false
+func (m *Machine) storeEntry(entry service.StateEntry, isCreation bool) verdict {
+	if charged := m.chargeQuotas(entry.Key, m.entries[entry.Key].Value, entry.Value, isCreation); charged != verdictApplied {
+		return charged
 	}
 	if entry.Value != nil {
 		entry.Value = bytes.Clone(entry.Value)
@@ -148,5 +153,5 @@ func (m *Machine) storeEntry(entry service.StateEntry, isCreation bool) (isStore
 		delete(m.entries, entry.Key)
 		m.deletionIndexes[hashKey(entry.Key)] = entry.Version
 	}
-	return true
+	return verdictApplied
 }

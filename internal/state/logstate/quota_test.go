@@ -92,10 +92,12 @@ func TestFullStateFitsOneFrame(t *testing.T) {
 		const maxResultBytes, maxHeaderBytes = 20, 4 << 10
 		machine, byteCount := &Machine{featureLevel: level}, maxResults*maxResultBytes+maxHeaderBytes
 		for namespace := range namespaces {
-			byteCount += machine.getQuota(namespace).byteCount
+			if namespaces[namespace] != KafkaGroupPrefix {
+				byteCount += machine.getQuota(namespace).byteCount
+			}
 		}
 		if level >= wire.FeatureLevel3 {
-			byteCount += MaxCursorBytes * (existingCursorPercent - 100) / 100
+			byteCount += MaxCursorBytes * (existingEntryPercent - 100) / 100
 		}
 		if byteCount > frameBytes {
 			t.Errorf("a snapshot of level %d may have %d bytes, expected at most %d", level, byteCount, frameBytes)

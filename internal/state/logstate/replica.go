@@ -51,8 +51,9 @@ type Config struct {
 type Replica struct {
 	config  Config
 	changed notify.Broadcast
-	// recentCommit belongs to Server.
-	recentCommit recentCommit
+	// recentCommit and snapshotSource belong to Server.
+	recentCommit   recentCommit
+	snapshotSource snapshotSource
 	// partitionCounts caches FindPartitionCount for machine.
 	partitionCounts sync.Map
 

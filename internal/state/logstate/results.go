@@ -18,6 +18,8 @@ const (
 	verdictSuperseded
 	verdictConditionFailed
 	verdictOverQuota
+	// verdictOverAttachmentQuota needs feature level 4.
+	verdictOverAttachmentQuota
 	verdictCount
 )
 
@@ -61,6 +63,10 @@ func (w *resultWindow) getResult(record event.ControlRecord) (event.Index, error
 		return 0, problem.Errorf(problem.StaleTicket, "%q may have changed since this write began; retry with a new ticket", record.Key)
 	case found.verdict == verdictConditionFailed:
 		return 0, problem.Errorf(problem.VersionConflict, "%q does not have version %d; read it again", record.Condition.Key, record.Condition.Version)
+	case found.verdict == verdictOverAttachmentQuota:
+		prefix := namespaces[findNamespace(record.Key)]
+		return 0, problem.Errorf(problem.TooLarge, "with the attachment of %q, those under %q would exceed their limit of %d bytes; delete unused ones",
+			record.Key, prefix, attachmentQuotas[prefix].maxTotalBytes)
 	case found.verdict == verdictOverQuota && strings.HasPrefix(record.Key, CursorPrefix):
 		name := strings.TrimPrefix(record.Key, CursorPrefix)
 		return 0, problem.Errorf(problem.TooLarge, "cursor %q exceeds the limit for all cursors, or for those with the name pattern %q; "+

@@ -17,10 +17,13 @@ import (
 //	operationWrite u8 | control record      version uvarint
 //	operationGet u8 | key bytes             entries (0 or 1)
 //	operationList u8 | prefix bytes         entries
-//	operationSnapshot u8 | empty bytes      snapshot
+//	operationSnapshot u8 | empty bytes      snapshot, or see partedSnapshotMarker
 //	operationListChanges u8 | prefix bytes | after index uvarint | max age ns uvarint
 //	                                        index uvarint | entries
 //	operationListSmall u8 | prefix bytes    entries, or problem.TooLarge above budget.SmallListBytes (wire version 3)
+//	operationGetWhole u8 | key bytes        entries (0 or 1) (feature level 4)
+//	operationSnapshotPart u8 | log position | byte offset uvarint
+//	                                        up to snapshotPartBytes of that snapshot (feature level 4)
 //	operationFindPartitionEnds u8 | topic bytes...
 //	                                        log end uvarint | topic ends... (wire version 4)
 const (
@@ -30,7 +33,9 @@ const (
 	operationSnapshot
 	operationListChanges
 	operationListSmall
-	operationFindPartitionEnds uint8 = 9
+	operationGetWhole
+	operationSnapshotPart
+	operationFindPartitionEnds
 )
 
 // Caller executes encoded calls on the leader.
@@ -50,6 +55,8 @@ type Server struct {
 // CallState implements Caller.
 func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
 	switch decoder := wire.NewDecoder(request); decoder.ReadUint8() {
+	case operationSnapshotPart:
+		return s.Replica.snapshotSource.servePart(decoder)
 	case operationFindPartitionEnds:
 		return s.servePartitionEnds(ctx, decoder)
 	case operationListChanges:
@@ -75,7 +82,7 @@ func decodeCall(request []byte) (operation uint8, record event.ControlRecord, er
 	switch operation = decoder.ReadUint8(); operation {
 	case operationWrite:
 		record = event.DecodeControlRecord(decoder)
-	case operationGet, operationList, operationListSmall, operationSnapshot:
+	case operationGet, operationGetWhole, operationList, operationListSmall, operationSnapshot:
 		record.Key = decoder.ReadString()
 	default:
 		decoder.Failf("unknown state operation %d", operation)
@@ -88,8 +95,13 @@ func (s Server) serveWrite(ctx context.Context, record event.ControlRecord) ([]b
 		return nil, err
 	}
 	// A voter of v0.1.0 would ignore the record, and its state would differ.
-	if level, _ := s.Replica.GetFeatureLevel(); level < wire.FeatureLevel2 && strings.HasPrefix(record.Key, TopicPrefix) {
+	level, _ := s.Replica.GetFeatureLevel()
+	if level < wire.FeatureLevel2 && strings.HasPrefix(record.Key, TopicPrefix) {
 		return nil, event.ErrTopicsUnsupported
+	}
+	// A voter of v0.3.0 would charge the attachment to another quota.
+	if _, attachment := detachFromKey(record.Key, record.Value); attachment != nil && level < wire.FeatureLevel4 {
+		return nil, problem.Errorf(problem.Lagging, "the attachment of %q needs feature level 4, and the leader's state has level %d; retry later", record.Key, level)
 	}
 	if err := s.Submit(record); err != nil {
 		return nil, err
@@ -118,6 +130,9 @@ func (s Server) serveRead(ctx context.Context, operation uint8, key string) ([]b
 	}
 	isTooLarge := false
 	reply, err := s.encodeAtCommit(ctx, commit, func(machine *Machine) []byte {
+		if operation == operationSnapshot {
+			return s.Replica.snapshotSource.beginTransfer(machine)
+		}
 		if isTooLarge = operation == operationListSmall && !isSmallList(machine, key); isTooLarge {
 			return []byte{}
 		}
@@ -135,7 +150,7 @@ func isSmallList(machine *Machine, prefix string) bool {
 		if !strings.HasPrefix(key, prefix) {
 			continue
 		}
-		if byteCount += len(key) + len(entry.Value); byteCount > budget.SmallListBytes {
+		if byteCount += len(key) + len(getReadValue(key, entry.Value)); byteCount > budget.SmallListBytes {
 			return false
 		}
 	}
@@ -159,14 +174,16 @@ func (s Server) encodeAtCommit(ctx context.Context, commit event.LogPosition, en
 }
 
 func encodeReadReply(machine *Machine, operation uint8, key string) []byte {
-	if operation == operationSnapshot {
-		return machine.Encode()
-	}
 	var entries []service.StateEntry
 	if operation == operationList || operation == operationListSmall {
 		entries = machine.List(key)
 	} else if entry, exists := machine.Get(key); exists {
 		entries = append(entries, entry)
+	}
+	if operation != operationGetWhole {
+		for i, entry := range entries {
+			entries[i].Value = getReadValue(entry.Key, entry.Value)
+		}
 	}
 	var reply wire.Encoder
 	encodeEntries(&reply, entries)

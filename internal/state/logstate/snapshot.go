@@ -44,7 +44,7 @@ func Decode(snapshot []byte) (*Machine, error) {
 		m.deletionIndexes[bucket] = event.Index(decoder.ReadUvarint())
 	}
 	for _, entry := range decodeEntries(decoder) {
-		if validateWrite(event.StateWrite{Key: entry.Key, Value: entry.Value}) != nil || !m.storeEntry(entry, false) {
+		if validateWrite(event.StateWrite{Key: entry.Key, Value: entry.Value}) != nil || m.storeEntry(entry, false) != verdictApplied {
 			decoder.Failf("entry %.64q violates the limits", entry.Key)
 		}
 	}

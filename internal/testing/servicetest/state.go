@@ -36,6 +36,11 @@ func (s *State) GetEntry(_ context.Context, key string) (service.StateEntry, err
 	return service.StateEntry{}, problem.NotFound
 }
 
+// GetWholeEntry is GetEntry, which omits no attachment here.
+func (s *State) GetWholeEntry(ctx context.Context, key string) (service.StateEntry, error) {
+	return s.GetEntry(ctx, key)
+}
+
 // ListState returns the entries whose keys start with prefix, sorted by key.
 func (s *State) ListState(_ context.Context, prefix string) (entries []service.StateEntry, _ error) {
 	s.mutex.Lock()

@@ -7,7 +7,7 @@ const (
 	// attemptOverheadBytes approximates an attempt, its idState and its callback.
 	attemptOverheadBytes = 384
 	// maxQueuedControlBytes bounds the memory of waiting state writes.
-	maxQueuedControlBytes = 1 << 20
+	maxQueuedControlBytes = 4 << 20
 	// maxFreeCount is about the number of small appends in a full window.
 	maxFreeCount = 32 << 10
 	// An eviction frees 1/evictionShareDivisor of Limits.MaxHeldBytes, which amortizes its scan.
