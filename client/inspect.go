@@ -53,6 +53,17 @@ func (c *Client) Attest(ctx context.Context, address string, attestation Attesta
 	})
 }
 
+// SendClusterCommand gives an operator's order to the voter at address. It takes effect once all voters have it, and does not retry.
+func (c *Client) SendClusterCommand(ctx context.Context, address string, command ClusterCommand) error {
+	if err := validateAddress(address); err != nil {
+		return err
+	}
+	return c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
+		_, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindClusterCommand, ClusterCommand: &command})
+		return err
+	})
+}
+
 // TransferLeadership asks the leader at address to hand over to the voter named successor, or to
 // the best one if successor is empty. It returns the new leader's name, and does not retry.
 func (c *Client) TransferLeadership(ctx context.Context, address, successor string) (leader string, err error) {

@@ -101,3 +101,6 @@ const (
 	MaxAppendBytes    = event.MaxAppendBytes
 	MaxAppendEvents   = event.MaxAppendEvents
 )
+
+// ClusterCommand is an order of `quorlog cluster`, such as ClusterCommand{Action: "create"}.
+type ClusterCommand = service.ClusterCommand

@@ -16,9 +16,9 @@ import (
 func TestNewClusterIsRefusedBesideAnEarlierOneOfItsVoters(t *testing.T) {
 	for name, test := range map[string]struct {
 		// registrations are the contents by voter name.
-		registrations     map[string]string
-		abandonedClusters string
-		isRefused         bool
+		registrations map[string]string
+		sharesArchive bool
+		isRefused     bool
 	}{
 		"one equal address":       {registrations: map[string]string{"a": "a other:1", "b": "b b:1"}, isRefused: true},
 		"other addresses":         {registrations: map[string]string{"a": "a other:1", "b": "b other:2"}, isRefused: true},
@@ -27,18 +27,17 @@ func TestNewClusterIsRefusedBesideAnEarlierOneOfItsVoters(t *testing.T) {
 		"v0.1.0 with equal names": {registrations: map[string]string{"a": "a", "b": "b"}, isRefused: true},
 		"v0.1.0 with other names": {registrations: map[string]string{"x": "x"}},
 		"restored by v0.1.0":      {isRefused: true},
-		"abandoned":               {registrations: map[string]string{"a": "a a:1"}, abandonedClusters: testClusterID.String()},
-		"another one abandoned":   {registrations: map[string]string{"a": "a a:1"}, abandonedClusters: event.ClusterID{2}.String(), isRefused: true},
+		"shared":                  {registrations: map[string]string{"a": "a a:1"}, sharesArchive: true},
 	} {
 		store, _, _ := buildArchive(t, segmenttest.ExtendLog(nil, 1, 1, 0), 1)
 		for voterName, contents := range test.registrations {
 			segmenttest.RequireNoError(t, store.PutObject(t.Context(), getRegistrationKey(testClusterID, voterName), objectstore.NewTextContents(contents)))
 		}
 		err := NewArchiver(Config{
-			Options: Options{AbandonedClusters: test.abandonedClusters}, Store: store, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler),
+			Store: store, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler),
 			VoterAddresses: map[string]string{"a": "a:1", "b": "b:1", "c": "c:1"},
-		}).CheckNewCluster(t.Context())
-		if (err != nil) != test.isRefused || err != nil && !strings.HasSuffix(err.Error(), "--abandon-clusters "+testClusterID.String()) {
+		}).CheckNewCluster(t.Context(), test.sharesArchive)
+		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), testClusterID.String()) {
 			t.Errorf("%s: CheckNewCluster returned %v", name, err)
 		}
 	}

@@ -23,37 +23,34 @@ const (
 // CheckNewCluster returns nil if voters without data may form a cluster. They may not while the
 // archive holds a cluster that had the same voters: their disks are then lost, and an empty log
 // would give that cluster's offsets and request IDs to other events.
-func (a *Archiver) CheckNewCluster(ctx context.Context) error {
-	earlierIDs, err := a.listEarlierClusters(ctx, event.ClusterID{})
-	if err == nil && earlierIDs == nil && a.config.IsDirectory() && len(a.config.VoterNames) > 1 {
+// sharesArchive permits that.
+func (a *Archiver) CheckNewCluster(ctx context.Context, sharesArchive bool) error {
+	earlierIDs, err := a.listEarlierClusters(ctx)
+	if err == nil && (earlierIDs == nil || sharesArchive) && a.config.IsDirectory() && len(a.config.VoterNames) > 1 {
 		// The directory may have been mounted since the first listing.
 		if err = a.checkSharedDirectory(ctx); err == nil {
-			earlierIDs, err = a.listEarlierClusters(ctx, event.ClusterID{})
+			earlierIDs, err = a.listEarlierClusters(ctx)
 		}
 	}
 	switch {
 	case err != nil:
 		return fmt.Errorf("this voter has no data, and forms no new cluster until it can check that the archive holds no earlier log: %w", err)
-	case earlierIDs != nil:
-		return fmt.Errorf("this voter has no data, and the archive %s holds an earlier cluster with these voter names; start the voters that have their data, "+
-			"or run `quorlog restore`. To start an empty log instead, restart every voter with --abandon-clusters %s", a.config.Store, strings.Join(earlierIDs, ","))
+	case earlierIDs != nil && !sharesArchive:
+		return fmt.Errorf("this voter has no data, and the archive %s holds an earlier cluster with these voter names, %s; start the voters that have their data, "+
+			"or run `quorlog restore`. To start an empty log instead, add --share-archive", a.config.Store, strings.Join(earlierIDs, ", "))
 	}
 	return nil
 }
 
-// listEarlierClusters returns the clusters other than ownID that may have had one of these voters, or nil if all are abandoned.
+// listEarlierClusters returns the clusters that may have had one of these voters.
 // It compares no addresses, because new hosts with empty disks have new ones. v0.1.0 registered no names for a restored cluster.
-func (a *Archiver) listEarlierClusters(ctx context.Context, ownID event.ClusterID) (earlierIDs []string, _ error) {
+func (a *Archiver) listEarlierClusters(ctx context.Context) (earlierIDs []string, _ error) {
 	listings, err := a.reader.ListClusters(ctx, event.ClusterID{})
-	isAbandoned := func(id string) bool { return slices.Contains(a.config.listAbandonedIDs(), id) }
 	isVoter := func(name string) bool { return slices.Contains(a.config.VoterNames, name) }
 	for clusterID, listing := range listings {
-		if clusterID != ownID && (isAbandoned(clusterID.String()) || len(listing.voterNames) == 0 || slices.ContainsFunc(listing.voterNames, isVoter)) {
+		if len(listing.voterNames) == 0 || slices.ContainsFunc(listing.voterNames, isVoter) {
 			earlierIDs = append(earlierIDs, clusterID.String())
 		}
-	}
-	if !slices.ContainsFunc(earlierIDs, func(id string) bool { return !isAbandoned(id) }) {
-		return nil, err
 	}
 	slices.Sort(earlierIDs)
 	return earlierIDs, err

@@ -23,29 +23,17 @@ func newNamedArchiver(store *memoryStore, name, host string) *Archiver {
 func TestNewClusterNeedsADirectoryThatAMajorityShares(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &memoryStore{}
-		if err := newNamedArchiver(store, "a", "old").CheckNewCluster(t.Context()); err == nil || !strings.Contains(err.Error(), "b, c have not written") {
+		if err := newNamedArchiver(store, "a", "old").CheckNewCluster(t.Context(), false); err == nil || !strings.Contains(err.Error(), "b, c have not written") {
 			t.Errorf("in a directory of one voter, CheckNewCluster returned %v", err)
 		}
-		segmenttest.RequireNoError(t, newNamedArchiver(store, "b", "old").CheckNewCluster(t.Context()))
+		segmenttest.RequireNoError(t, newNamedArchiver(store, "b", "old").CheckNewCluster(t.Context(), false))
 
 		// The archive is mounted during the check.
 		store.afterPut = func(string) { store.objects.Store(getRegistrationKey(testClusterID, "a"), []byte("a")) }
-		if err := newNamedArchiver(store, "c", "old").CheckNewCluster(t.Context()); err == nil || !strings.Contains(err.Error(), "earlier cluster") {
+		if err := newNamedArchiver(store, "c", "old").CheckNewCluster(t.Context(), false); err == nil || !strings.Contains(err.Error(), "earlier cluster") {
 			t.Errorf("after the mount, CheckNewCluster returned %v", err)
 		}
 	})
-}
-
-func TestClusterDoesNotRegisterBesideAnEarlierOneOfItsVoters(t *testing.T) {
-	store, earlierID := &memoryStore{}, event.ClusterID{2}
-	store.objects.Store(getRegistrationKey(earlierID, "a"), []byte("a old:1"))
-	archiver := newNamedArchiver(store, "b", "old")
-	store.afterPut = func(key string) { t.Errorf("%s was written", key) }
-	if err := archiver.probeArchive(t.Context(), Record{}); err == nil || !strings.HasSuffix(err.Error(), "--abandon-clusters "+earlierID.String()) {
-		t.Errorf("probeArchive returned %v", err)
-	}
-	store.afterPut, archiver.config.AbandonedClusters = nil, earlierID.String()
-	segmenttest.RequireNoError(t, archiver.registerVoter(t.Context()))
 }
 
 func TestVoterWritesNothingUntilItIsAccepted(t *testing.T) {

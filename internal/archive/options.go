@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 	"github.com/quorlog/quorlog/internal/storage/segment"
 )
@@ -22,8 +20,6 @@ type Options struct {
 	ScrubAge ScrubAge
 	// ScrubBytesPerSecond is the mean rate at which the scrubber verifies whole objects, or 0 for the default.
 	ScrubBytesPerSecond int64
-	// AbandonedClusters is the IDs, joined by commas, of the archived clusters that a new one may replace.
-	AbandonedClusters string
 }
 
 // IsEnabled reports whether there is an archive.
@@ -35,21 +31,12 @@ func (o Options) Validate() error {
 	case o == Options{}:
 		return nil
 	case !o.IsEnabled():
-		return errors.New("--local-window, --abandon-clusters and the --archive-* flags need --archive; a voter without an archive keeps every event")
+		return errors.New("--local-window and the --archive-* flags need --archive; a voter without an archive keeps every event")
 	case o.Interval != 0 && o.Interval < minInterval:
 		return fmt.Errorf("--archive-interval is %s; use at least %s", o.Interval, minInterval)
 	}
-	for _, text := range o.listAbandonedIDs() {
-		if _, err := event.ParseClusterID(text); err != nil {
-			return fmt.Errorf("--abandon-clusters: %w", err)
-		}
-	}
 	_, err := objectstore.Open(o.Config)
 	return err
-}
-
-func (o Options) listAbandonedIDs() []string {
-	return strings.Fields(strings.ReplaceAll(strings.ToLower(o.AbandonedClusters), ",", " "))
 }
 
 // GetWindowBytes applies the default.
@@ -82,9 +69,6 @@ func (o Options) ListFlags() []string {
 	}
 	if o.ScrubBytesPerSecond != 0 {
 		flags = append(flags, "--archive-scrub-rate", fmt.Sprint(o.ScrubBytesPerSecond))
-	}
-	if o.AbandonedClusters != "" {
-		flags = append(flags, "--abandon-clusters", o.AbandonedClusters)
 	}
 	return flags
 }

@@ -57,8 +57,6 @@ func (a *Archiver) prepareRegistration(ctx context.Context, writer Writer) (regi
 	missingNames, err := a.reader.listMissingNames(ctx, getRegistrationKey(writer.ClusterID, ""), a.config.VoterNames)
 	if err != nil {
 		return nil, false, err
-	} else if len(missingNames) == len(a.config.VoterNames) {
-		return nil, false, a.checkFirstRegistration(ctx, writer.ClusterID)
 	}
 	registeredNames = slices.DeleteFunc(slices.Clone(a.config.VoterNames), func(name string) bool { return slices.Contains(missingNames, name) })
 	for _, name := range registeredNames {
@@ -82,19 +80,6 @@ func (a *Archiver) addNewObject(ctx context.Context, writer Writer, catalog Cata
 		}
 	}
 	return writer.AddObject(ctx, catalog, batches)
-}
-
-// checkFirstRegistration repeats the check of CheckNewCluster, which may have seen an unmounted mount point.
-func (a *Archiver) checkFirstRegistration(ctx context.Context, clusterID event.ClusterID) error {
-	if _, isRestored := clusterID.GetRestoreOffset(); isRestored || a.getRecord().GetLast().Number > 0 {
-		return nil
-	}
-	earlierIDs, err := a.listEarlierClusters(ctx, clusterID)
-	if earlierIDs != nil {
-		return fmt.Errorf("the archive %s holds an earlier cluster with these voter names, so this cluster may be reusing its offsets; stop the voters and put their data back, "+
-			"or run `quorlog restore`. To keep this log instead, restart every voter with --abandon-clusters %s", a.config.Store, strings.Join(earlierIDs, ","))
-	}
-	return err
 }
 
 // listMissingNames returns those of names that have no object in directory.

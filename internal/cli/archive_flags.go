@@ -20,5 +20,4 @@ func addArchiveFlags(flags *pflag.FlagSet, options *archive.Options) {
 	// then shows only when a reader needs it; set it if the store tiers by access. See journal/archive-costs.md.
 	flags.Var(&options.ScrubAge, "archive-scrub", "background checks of archived objects: all, off, or only up to an age such as 168h")
 	flags.Var(windowSize{(*byteSize)(&options.ScrubBytesPerSecond)}, "archive-scrub-rate", "bytes a second at which those checks verify whole objects (default 128KiB)")
-	flags.StringVar(&options.AbandonedClusters, "abandon-clusters", "", "`ID,...` of earlier clusters of these voters in the archive, which an empty log may replace")
 }

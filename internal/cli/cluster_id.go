@@ -2,12 +2,18 @@ package cli
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
 // clusterIDFlag is a flag value, which is zero until it is set.
@@ -27,6 +33,25 @@ func (f *clusterIDFlag) String() string {
 }
 
 func (*clusterIDFlag) Type() string { return "ID" }
+
+// selectClusterID returns flagValue, or else the ID in the file cluster-id of credentialsDirectory. It is zero without either.
+func selectClusterID(flagValue event.ClusterID, credentialsDirectory string) (event.ClusterID, error) {
+	if !flagValue.IsZero() || credentialsDirectory == "" {
+		return flagValue, nil
+	}
+	path := filepath.Join(credentialsDirectory, credentials.ClusterIDFileName)
+	content, err := credentials.ReadTextFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return event.ClusterID{}, nil
+	} else if err != nil {
+		return event.ClusterID{}, err
+	}
+	id, err := event.ParseClusterID(strings.TrimSpace(string(content)))
+	if err != nil {
+		return id, fmt.Errorf("%s: %w", path, err)
+	}
+	return id, nil
+}
 
 // checkOffsetArgument applies the service.HistoryGuard, so that a refusal names --cluster-id. With
 // that flag, the client itself refuses any other cluster.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/security/credentials"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
@@ -29,6 +30,8 @@ type connectionFlags struct {
 	credentialsDirectory, caFile, tokenFile string
 	// keyHolderToken, unless empty, replaces the token that the flags select.
 	keyHolderToken string
+	// ignoresClusterIDFile accepts any cluster, whatever --credentials holds.
+	ignoresClusterIDFile bool
 }
 
 // addConnectionFlags registers the flags for the servers, the timeout and the credentials.
@@ -78,8 +81,14 @@ func (f *connectionFlags) newClient(preferredRole service.Role) (*client.Client,
 	if err != nil {
 		return nil, err
 	}
+	clusterID := event.ClusterID(f.clusterID)
+	if !f.ignoresClusterIDFile {
+		if clusterID, err = selectClusterID(clusterID, f.credentialsDirectory); err != nil {
+			return nil, err
+		}
+	}
 	// checkOffsetArgument examines each offset that a command does not get from the cluster.
-	cluster, err := client.New(client.Config{Servers: servers, Timeout: f.timeout, CompletesArrivingPages: true, ClusterID: f.clusterID.String(), AllowUnpinnedReads: true, Credentials: source})
+	cluster, err := client.New(client.Config{Servers: servers, Timeout: f.timeout, CompletesArrivingPages: true, ClusterID: (*clusterIDFlag)(&clusterID).String(), AllowUnpinnedReads: true, Credentials: source})
 	if errors.Is(err, os.ErrNotExist) && f.caFile == "" && f.tokenFile == "" {
 		err = fmt.Errorf("%w; set --credentials to a directory with ca.pem and token, such as quorlog-credentials/admin", err)
 	}

@@ -26,7 +26,6 @@ func newDevCommand() *cobra.Command {
 The next run reopens the same data. Once every member is ready, DIR/cluster.json lists
 them, each with the command that restarts it. A member that dies is not restarted.`,
 		Args: rejectArguments,
-		RunE: func(command *cobra.Command, _ []string) error { return runDev(command, config, startTimeout) },
 	}
 	flags := command.Flags()
 	flags.IntVar(&config.VoterCount, "voters", localcluster.DefaultVoterCount, "number of voters: 1, 3 or 5")
@@ -37,8 +36,13 @@ them, each with the command that restarts it. A member that dies is not restarte
 	flags.Uint16Var(&config.VoterLimits.CPUCount, "voter-cpus", 0, "pin each voter to `N` CPUs of its own")
 	flags.Var((*byteSize)(&config.VoterLimits.MemoryBytes), "voter-memory", "each voter's --memory-limit")
 	addArchiveFlags(flags, &config.Archive)
+	sharesArchive := flags.Bool("share-archive", false, "start an empty log although --archive holds another cluster")
 	flags.BoolVar(&config.IsSecure, "secure", false, "use TLS and tokens, with credentials in DIR/credentials")
 	flags.DurationVar(&startTimeout, "start-timeout", 2*time.Minute, "how long to wait until every member is ready")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		config.CreationFlags = []string{fmt.Sprint("--share-archive=", *sharesArchive)}
+		return runDev(command, config, startTimeout)
+	}
 	return command
 }
 

@@ -54,6 +54,7 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one member",
 		Long:  "Run one member until SIGINT or SIGTERM. It logs to standard error.",
 		Example: `  quorlog serve --role voter --name a --data-dir data/a --voters a=127.0.0.1:7400
+  export QUORLOG_CLUSTER_ID=$(quorlog cluster create --servers 127.0.0.1:7400)
   quorlog serve --role follower --name f --data-dir data/f --listen 127.0.0.1:7402 --join 127.0.0.1:7400
   quorlog serve --role gateway --name g --listen 127.0.0.1:7404 --join 127.0.0.1:7400`,
 		Args: rejectArguments,
@@ -63,6 +64,7 @@ func newServeCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar((*string)(&config.Role), "role", "", "`ROLE` of this member: voter, follower or gateway")
 	flags.StringVar(&config.Name, "name", "", "`NAME` of this member, unique in the cluster")
+	flags.Var((*clusterIDFlag)(&config.ClusterID), "cluster-id", "the only cluster to join, which a follower or gateway needs (default the file cluster-id in --credentials)")
 	flags.StringVar(&config.ListenAddress, "listen", fmt.Sprint("127.0.0.1:", localcluster.DefaultBasePort), "`ADDRESS` of the native protocol (TCP) and of gossip (UDP)")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`ADDRESS` at which others reach --listen (default the same)")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`ADDRESS` of the HTTP API (default the port after --listen)")
@@ -157,6 +159,9 @@ func (o *serveOptions) buildConfig() (config member.Config, err error) {
 			return config, fmt.Errorf("--voters has the entry %q; use NAME=ADDRESS", entry)
 		}
 		config.Voters = append(config.Voters, service.Endpoint{Name: name, Address: address})
+	}
+	if config.ClusterID, err = selectClusterID(config.ClusterID, config.CredentialsDirectory); err != nil {
+		return config, err
 	}
 	config.HTTPListenAddress = cmp.Or(config.HTTPListenAddress, incrementPort(config.ListenAddress))
 	if config.Role == service.RoleVoter && config.RuntimeDirectory == "" {

@@ -30,8 +30,9 @@ var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
 	clientproto.KindPing:           auth.ScopeAny,
 	clientproto.KindElections:      auth.ScopeAny,
 	clientproto.KindElectionEvents: auth.ScopeAny,
-	// serveAttestation authorizes it. That can take seconds, during which pings need answers.
-	clientproto.KindAttest: auth.ScopePublic,
+	// serveAttestation and serveClusterCommand authorize these. That can take seconds, during which pings need answers.
+	clientproto.KindAttest:         auth.ScopePublic,
+	clientproto.KindClusterCommand: auth.ScopePublic,
 }
 
 // authorizeRequest closes a connection whose token has ended, before any reply. The client may have

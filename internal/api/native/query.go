@@ -56,6 +56,8 @@ func (r *queryRunner) startQuery(request clientproto.Request) {
 		serve = r.serveTransfer
 	case clientproto.KindAttest:
 		serve = r.serveAttestation
+	case clientproto.KindClusterCommand:
+		serve = r.serveClusterCommand
 	case clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		group, serve = &r.finds, r.serveCursorRequest
 	case clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics:
@@ -97,6 +99,17 @@ func (r *queryRunner) serveAttestation(request *clientproto.Request) error {
 	}
 	if err := r.server.backend.Attest(request.Attestation); err != nil {
 		return problem.Convert(err, problem.InvalidRequest)
+	}
+	r.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: request.ID})
+	return nil
+}
+
+func (r *queryRunner) serveClusterCommand(request *clientproto.Request) error {
+	if err := r.conn.Grant().AuthorizeAttestation(); err != nil {
+		return err
+	}
+	if err := r.server.backend.RunClusterCommand(r.ctx, *request.ClusterCommand); err != nil {
+		return err
 	}
 	r.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: request.ID})
 	return nil

@@ -71,7 +71,9 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	if key := a.findKey(decoded.KeyID); key == nil || !ed25519.Verify(key, decoded.signedBytes, decoded.signature) {
 		return nil, errInvalidSignature
 	}
-	a.revocations.received.waitUntil(a.revocations.startupEnded)
+	if !decoded.isKeyHolder() {
+		a.revocations.received.waitUntil(a.revocations.startupEnded)
+	}
 	grant, err := a.addGrant(digest, decoded.Claims)
 	if err != nil {
 		return nil, err

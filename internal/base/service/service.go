@@ -26,6 +26,7 @@ type Backend struct {
 	ElectionReporter
 	ReplicaReporter
 	Recoverer
+	ClusterCommander
 	LeadershipTransferrer
 	HistoryGuard HistoryGuard
 	Resources    *budget.Resources

@@ -22,6 +22,8 @@ import (
 // its end, so they form a cluster only if all were restored to the same batch.
 type bootstrap struct {
 	restoredFrom, restoreSibling event.ClusterID
+	// pinnedID, unless zero, is the only cluster that this voter joins.
+	pinnedID event.ClusterID
 
 	initialVoters Vector
 	proposals     [MaxVoters]event.ClusterID
@@ -44,6 +46,7 @@ type bootstrap struct {
 func (r *Replica) startBootstrap() {
 	r.phase = PhaseBootstrapping
 	r.bootstrap.initialVoters[r.config.Self] = Incarnation{Number: 1, Nonce: r.nonce, Address: r.config.Address}
+	r.bootstrap.isHeld = r.config.AwaitsCreation
 	r.updateProposal()
 	r.advanceBootstrap()
 }
@@ -110,8 +113,11 @@ func (r *Replica) mayJoin(clusterID event.ClusterID) bool {
 	isUndisputed := func(id VoterID) bool {
 		return b.establishedIDs[id] == clusterID || b.establishedIDs[id].IsZero() && b.hasAnswered[id]
 	}
-	return !r.isForeignTo(clusterID) && (clusterID == r.state.ClusterID || r.countPeers(isUndisputed) == len(r.peerIDs) ||
-		r.countPeers(func(id VoterID) bool { return b.establishedIDs[id] == clusterID }) >= r.majority)
+	if !b.pinnedID.IsZero() && clusterID != b.pinnedID || r.isForeignTo(clusterID) {
+		return false
+	}
+	return clusterID == r.state.ClusterID || r.countPeers(isUndisputed) == len(r.peerIDs) ||
+		r.countPeers(func(id VoterID) bool { return b.establishedIDs[id] == clusterID }) >= r.majority
 }
 
 // isForeignTo reports whether this directory is the result of a restore from which clusterID did not start.
@@ -172,6 +178,15 @@ func (r *Replica) HoldBootstrap(now clock.Instant, isHeld bool) {
 	r.bootstrap.isHeld = isHeld
 	r.advanceBootstrap()
 }
+
+// AwaitsCreation reports whether only HoldBootstrap keeps this voter from proposing a new cluster, as far as it knows.
+func (r *Replica) AwaitsCreation() bool {
+	b := &r.bootstrap
+	return r.phase == PhaseBootstrapping && b.isHeld && !r.state.HasLostData && b.establishedIDs == [MaxVoters]event.ClusterID{}
+}
+
+// PinCluster keeps a voter without a cluster from joining another than clusterID, unless that is zero.
+func (r *Replica) PinCluster(clusterID event.ClusterID) { r.bootstrap.pinnedID = clusterID }
 
 func (r *Replica) advanceBootstrap() {
 	b, self := &r.bootstrap, r.config.Self

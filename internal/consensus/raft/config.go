@@ -25,6 +25,8 @@ type Config struct {
 	// Address is where this process listens.
 	Address string
 	Limits  Limits
+	// AwaitsCreation starts a voter without a cluster as if after HoldBootstrap.
+	AwaitsCreation bool
 	// Random supplies nonces and jitter. It must be seeded differently in every process.
 	Random *rand.Rand
 	// Attestations is from the Replica that this one succeeds in the same process, on the same directory.

@@ -51,6 +51,9 @@ const (
 	KindListTopics                             // KindDocument: []service.Topic
 )
 
+// KindClusterCommand, from wire version 4, is answered with KindDone.
+const KindClusterCommand transport.Kind = 32
+
 // IsTopicRequest reports whether kind is one of those.
 func IsTopicRequest(kind transport.Kind) bool {
 	return KindCreateTopic <= kind && kind <= KindListTopics

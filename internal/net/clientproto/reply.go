@@ -49,7 +49,7 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 			requestKind >= KindTicket && requestKind <= KindWriteCursor || IsTopicRequest(requestKind) ||
 			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer
 	case KindDone:
-		return requestKind == KindAttest || requestKind == KindPing
+		return requestKind == KindAttest || requestKind == KindClusterCommand || requestKind == KindPing
 	}
 	return r.Kind == KindProblem
 }

@@ -24,6 +24,7 @@ import (
 //	KindTail    from uvarint | see encodeReadConditions
 //	KindFind    request ID bytes | [expected offset plus 1, uvarint]
 //	KindAttest  attestation bytes
+//	KindClusterCommand  service.ClusterCommand, JSON bytes
 //	KindTransfer  successor bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
 //	KindWriteCursor  see encodeCursorWrite
@@ -53,6 +54,8 @@ type Request struct {
 	// Topic is set for KindCreateTopic, and with only Name for KindGetTopic.
 	Topic     *service.Topic
 	Successor string
+	// ClusterCommand is set for KindClusterCommand.
+	ClusterCommand *service.ClusterCommand
 }
 
 // Encode appends the frame payload to buffer.
@@ -84,6 +87,8 @@ func (r *Request) Encode(buffer []byte) []byte {
 		}
 	case KindTransfer:
 		encoder.PutString(r.Successor)
+	case KindClusterCommand:
+		encodeClusterCommand(&encoder, r.ClusterCommand)
 	case KindAttest:
 		encoder.PutString(string(r.Attestation))
 	}
@@ -121,6 +126,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		err = event.ValidateRequestID("request ID", request.RequestID)
 	case KindTransfer:
 		request.Successor = decoder.ReadString()
+	case KindClusterCommand:
+		request.ClusterCommand = decodeClusterCommand(decoder)
 	case KindAttest:
 		request.Attestation = service.Attestation(decoder.ReadString())
 		switch request.Attestation {

@@ -28,6 +28,9 @@ const (
 	TokenKeyFileName = "token-key.pem"
 )
 
+// ClusterIDFileName is an optional file in either directory. It holds the output of `quorlog cluster create`.
+const ClusterIDFileName = "cluster-id"
+
 // The types of PEM blocks.
 const (
 	CertificateBlock = "CERTIFICATE"

@@ -19,6 +19,8 @@ import (
 type Config struct {
 	Role service.Role
 	Name string
+	// ClusterID is the only cluster that the member joins. It may be zero on a voter, whose data directory has the ID.
+	ClusterID event.ClusterID
 	// ListenAddress is the host:port of the native protocol (TCP) and of gossip (UDP).
 	ListenAddress string
 	// AdvertiseAddress is where other members reach ListenAddress.

@@ -40,6 +40,8 @@ type Host struct {
 	// seedWarning, unless nil, is why the member has not joined a cluster, or may have joined the wrong one.
 	seedWarning   atomic.Pointer[string]
 	surveyWarning sync.Once
+	// foreignSeedWarning, unless nil, names the seeds that are in other clusters.
+	foreignSeedWarning atomic.Pointer[string]
 	// hasSelectedCluster is true once selectCluster has succeeded.
 	hasSelectedCluster atomic.Bool
 	// acceptedSeeds has the addresses that checkSeed need not ask again. initialOrigin is set before gossip runs.
@@ -67,6 +69,13 @@ func Open(config Config) (*Host, error) {
 	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound, startTime: time.Now()}
 	h.Metrics, h.Scheduler = metrics.NewRegistry(), new(background.Scheduler)
 	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: config.Retained.resolver, SourceIP: bound.getSourceIP()}
+	if err := h.requireClusterID(); err != nil {
+		h.Close()
+		return nil, err
+	}
+	if config.Role != service.RoleVoter {
+		_ = identity.AdoptClusterID(config.ClusterID) // It has none yet.
+	}
 
 	gossipConfig := gossip.Config{
 		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL, KafkaAddress: bound.getKafkaAddress(config),
@@ -171,6 +180,9 @@ func (h *Host) listHistoryWarnings() []string {
 		warnings = append(warnings, h.log.ListSourceWarnings()...)
 	}
 	if warning := h.seedWarning.Load(); warning != nil {
+		warnings = append(warnings, *warning)
+	}
+	if warning := h.foreignSeedWarning.Load(); warning != nil {
 		warnings = append(warnings, *warning)
 	}
 	slices.Sort(warnings)

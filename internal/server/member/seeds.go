@@ -169,9 +169,14 @@ func (h *Host) querySeed(ctx context.Context, address string) (seedReport, error
 	}, err
 }
 
-// surveySeeds returns the reports of the seeds that answer in time, whatever their cluster ID.
+// surveySeeds returns the reports of the seeds that answer in time, and are in this member's cluster.
 func (h *Host) surveySeeds(ctx context.Context, addresses []string) []seedReport {
-	return h.surveyAddresses(ctx, addresses, func(reports []seedReport) bool { return chooseCluster(reports, len(addresses)).isFinal })
+	isForeign := func(report seedReport) bool { return report.clusterID != h.Config.ClusterID }
+	reports := h.surveyAddresses(ctx, addresses, func(reports []seedReport) bool {
+		return chooseCluster(slices.DeleteFunc(slices.Clone(reports), isForeign), len(addresses)).isFinal
+	})
+	h.recordForeignSeeds(reports)
+	return slices.DeleteFunc(reports, isForeign)
 }
 
 // surveyAddresses returns early once isSufficient holds.

@@ -31,6 +31,8 @@ type Role struct {
 	AddCursorStatus func(*service.Status)
 	// Recoverer is nil except on voters.
 	Recoverer service.Recoverer
+	// ClusterCommander is nil except on voters.
+	ClusterCommander service.ClusterCommander
 	// Transferrer is nil except on voters.
 	Transferrer service.LeadershipTransferrer
 	// ListElectionEvents is nil except on voters.

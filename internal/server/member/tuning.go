@@ -8,6 +8,8 @@ import (
 
 // Joining.
 const (
+	// clusterIDSurveyTimeout is how long a member without a cluster ID asks --join for theirs, before it exits.
+	clusterIDSurveyTimeout = 2 * time.Second
 	// seedGracePeriod is how long the other seeds may take once the first has answered.
 	seedGracePeriod = 500 * time.Millisecond
 	// seedElectionTimeout is how long a member waits for seeds that are silent or name no voter, if they outnumber those that do.

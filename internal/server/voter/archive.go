@@ -3,7 +3,6 @@ package voter
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/archive"
@@ -31,9 +30,6 @@ type tieredLog struct {
 	consensus *consensus
 	// archiver is nil without --archive.
 	archiver *archive.Archiver
-	// bootstrapWaitReason, unless nil, is why this voter may not form a new cluster.
-	bootstrapWaitReason atomic.Pointer[error]
-	logWaitReasonOnce   sync.Once
 	// isPullSuspended is true while a checkpoint is to replace the batches that this voter lacks.
 	isPullSuspended atomic.Bool
 	// releaseFailure, unless nil, is why retained segments stay on the disk.
@@ -66,14 +62,12 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus, imag
 		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Scheduler: host.Scheduler, Logger: c.logger,
 		IsAccepted: c.isVerified, StartTerm: startTerm, GetPeerAddress: getPeerAddress,
 	})
-	t.holdBootstrap(image)
 	return t, err
 }
 
 // runArchiver calls fail if a write to the disk fails. A hung archive mount can keep it from returning.
 func (t *tieredLog) runArchiver(ctx context.Context, fail func(error)) {
 	if t.archiver != nil {
-		go t.releaseBootstrap(ctx)
 		go t.releaseSegments(ctx)
 		if err := t.archiver.Run(ctx); err != nil {
 			fail(err)
@@ -90,9 +84,6 @@ func (t *tieredLog) addArchiveStatus(status *service.Status) {
 	}
 	if failure := t.releaseFailure.Load(); failure != nil {
 		warnings = append(warnings, (*failure).Error())
-	}
-	if waitReason := t.bootstrapWaitReason.Load(); waitReason != nil && t.GetClusterID().IsZero() {
-		warnings = append(warnings, (*waitReason).Error())
 	}
 	status.Warnings = append(status.Warnings, warnings...)
 	if progress := t.checkpointProgress.Load(); progress != nil {

@@ -45,6 +45,7 @@ type consensus struct {
 	features     *featureLevel
 	mesh         *mesh
 	tieredLog    *tieredLog
+	creation     *creation
 	watcher      *leaderprobe.Watcher
 	uplinkServer *uplink.Server
 
@@ -78,7 +79,7 @@ func newConsensus(host *member.Host, names []string, image raft.DiskImage, attes
 	limits := raft.DefaultLimits
 	limits.BacklogBytes = cmp.Or(host.Config.Memory.BacklogBytes, limits.BacklogBytes)
 	c.node = node.NewConsensus(raft.Config{
-		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: limits,
+		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: limits, AwaitsCreation: true,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Attestations: attestations,
 	}, names, clock.Now(), image)
 	c.replica, c.node.ReplacesPausedLeader = c.node.Replica, host.Config.ReplacesPausedLeader

@@ -33,6 +33,7 @@ func (r *statusReporter) getStatus() service.Status {
 	status.FormerVoterAddresses = c.mesh.listFormerAddresses()
 	r.addReplicaStatus(&status)
 	c.tieredLog.addArchiveStatus(&status)
+	c.creation.addStatus(&status)
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
 	// A rolling restart continues once this voter is ready, and may then make it the leader. Without
 	// filters it would read the disk several times for each append, and page faults would stall its commits.

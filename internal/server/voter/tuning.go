@@ -84,8 +84,8 @@ const (
 
 // The archive.
 const (
-	// newClusterCheckInterval limits the requests to the archive while this voter may not form a cluster.
-	newClusterCheckInterval = time.Second
+	// creationNoticeDelay lets a wiped voter join its cluster before it logs that it has none.
+	creationNoticeDelay = time.Second
 	// finalUploadTimeout bounds how long a slow or hung archive delays the exit.
 	finalUploadTimeout = 5 * time.Second
 	// successorCommitTimeout bounds the wait for a new leader's first commit.

@@ -74,7 +74,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config, attestations 
 	host.Metrics.RegisterBackgroundSpeed(host.Scheduler.GetRelativeSpeed)
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
-	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run, c.comparePeerLogs} {
+	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run, c.creation.logWait, c.comparePeerLogs} {
 		defer member.StartComponent(run)()
 	}
 	go c.tieredLog.runArchiver(serving, stopServing)
@@ -84,7 +84,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config, attestations 
 	err = host.Serve(serving, member.Role{
 		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
 		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
-		KeyIndex: keyindex.NewClient(c.log), AddCursorStatus: reporter.addCursorStatus,
+		KeyIndex: keyindex.NewClient(c.log), AddCursorStatus: reporter.addCursorStatus, ClusterCommander: c.creation,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:        c.mesh.serveConn,
 			transport.ChannelLeaderProbe: leaderprobe.ServeConn,
@@ -137,6 +137,9 @@ func openStore(ctx context.Context, host *member.Host, names []string) (store *v
 func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage, attestations raft.Attestations) (c *consensus, err error) {
 	config := host.Config
 	c = newConsensus(host, names, image, attestations)
+	if c.creation, err = newCreation(config, c, image); err != nil {
+		return nil, err
+	}
 	if c.tieredLog, err = newTieredLog(host, store, c, image); err != nil {
 		return nil, err
 	}

@@ -10,8 +10,7 @@ from harness import (IS_CONTROL, NATIVE_PORT, Cluster, NameServer, allocate_ip, 
 
 
 def start_gateway(gateway, addresses):
-    gateway.process = start_process(gateway.log_path, gateway.executable, "serve", "--role", "gateway", "--name", gateway.name,
-                                    "--listen", gateway.address, "--join", ",".join(addresses))
+    gateway.start_with_flags("--role", "gateway", "--name", gateway.name, "--listen", gateway.address, "--join", ",".join(addresses))
 
 
 def check_gateway_keeps_serving():

@@ -13,8 +13,8 @@ from harness import IS_CONTROL, Cluster, are_ready, expect, list_states, list_wa
 
 def start_with_default_runtime_directory(cluster, voters):
     for voter in voters:
-        voter.process = start_process(voter.log_path, voter.executable, "serve", "--role", "voter", "--name", voter.name, "--listen", voter.address, "--data-dir",
-                                      voter.data_directory, "--voters", ",".join(f"{peer.name}={peer.address}" for peer in cluster.voters))
+        voter.start_with_flags("--role", "voter", "--name", voter.name, "--listen", voter.address, "--data-dir",
+                               voter.data_directory, "--voters", ",".join(f"{peer.name}={peer.address}" for peer in cluster.voters))
 
 
 def check_cluster_resumes():

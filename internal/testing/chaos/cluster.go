@@ -63,6 +63,9 @@ func (r *run) planCluster() localcluster.Config {
 		UsesRelays:       r.scenario.usesRelays,
 		FollowersPerHost: r.scenario.followersPerHost,
 	}
+	if r.scenario.hasForeignDirectories {
+		config.CreationFlags = []string{"--share-archive"}
+	}
 	if r.scenario.hasLaggingVoter {
 		config.DeferredNames = []string{laggingVoterName}
 	}

@@ -62,7 +62,7 @@ func buildForeignDirectories(r *run) error {
 		Config: objectstore.Config{Location: r.getArchivePath()}, WindowBytes: smallWindowBytes, Interval: time.Second,
 	}
 	return composeSteps(
-		runSourceCluster(sourceOther, otherArchive, appendNumberedEvents(foreignIDPrefix, foreignEventCount), waitUntilArchived(foreignEventCount), r.recordOtherClusterID),
+		runSourceCluster(sourceOther, otherArchive, appendNumberedEvents(foreignIDPrefix, foreignEventCount), waitUntilArchived(foreignEventCount)),
 		func(r *run) error {
 			return r.runQuorlog(nil, "restore", "--archive", otherArchive.Location, "--data-dir", r.getSourceDirectory(sourceRestored, ""))
 		},
@@ -73,12 +73,6 @@ func buildForeignDirectories(r *run) error {
 		// Reboots give the fork higher terms and incarnations than the original has. Without one, its terms are equal.
 		runSourceCluster(sourceFork, archive.Options{}, rebootRepeatedly(drawElement(r.random, 0, 1, 3)), appendNumberedEvents(foreignIDPrefix, foreignEventCount)),
 	)(r)
-}
-
-func (r *run) recordOtherClusterID(ctx context.Context, cluster *localcluster.Cluster) error {
-	status, err := cluster.ListMembers()[0].FetchStatus(ctx)
-	r.otherClusterID = status.ClusterID
-	return err
 }
 
 // sourceAction uses a running source cluster.

@@ -93,7 +93,6 @@ type run struct {
 	voterNames []string
 	clusterID  event.ClusterID
 	// otherClusterID, unless empty, is that of sourceOther, which has the same voter names.
-	otherClusterID string
 	// topicOffsets covers the loads that have been checked.
 	topicOffsets checker.TopicOffsets
 

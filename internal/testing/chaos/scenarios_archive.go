@@ -93,7 +93,7 @@ func (r *run) planArchive() archive.Options {
 	if windowBytes == 0 {
 		return archive.Options{}
 	}
-	return archive.Options{Config: objectstore.Config{Location: r.getArchivePath()}, WindowBytes: windowBytes, AbandonedClusters: r.otherClusterID, Interval: time.Second}
+	return archive.Options{Config: objectstore.Config{Location: r.getArchivePath()}, WindowBytes: windowBytes, Interval: time.Second}
 }
 
 // selectUploader names the leader if no voter reports an uploader.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -45,20 +46,22 @@ func TestEmptyVotersReplaceAnArchivedClusterOnlyOnRequest(t *testing.T) {
 
 			requireNoError(t, os.Rename(store.Location, store.Location+".unmounted"))
 			cluster.rebootWithEmptyDisks()
-			cluster.waitForStatus(hasWarning("until it can check"))
+			cluster.startCommand("cluster", "create").waitForExit(1, "until it can check")
 			requireNoError(t, os.Rename(store.Location+".unmounted", store.Location))
-			cluster.waitForStatus(hasWarning("--abandon-clusters " + oldID))
+			cluster.startCommand("cluster", "create").waitForExit(1, oldID)
+			cluster.waitForStatus(hasWarning("quorlog cluster create"))
 			cluster.waitForRefusal("voter-1")
 
-			requireNoError(t, cluster.RestartWithFlags([]string{"--abandon-clusters", oldID}, cluster.listVoterNames()...))
-			newID := cluster.waitForStatus(func(s service.Status) bool { return s.IsReady && s.ClusterID != oldID && s.EndOffset == 0 }).ClusterID
+			newID := strings.TrimSpace(cluster.runCommand("cluster", "create", "--share-archive"))
+			cluster.waitForStatus(func(s service.Status) bool {
+				return s.IsReady && s.ClusterID == newID && newID != oldID && s.EndOffset == 0
+			})
 			requireStatusCode(t, postEvent(t, cluster.GetMember("voter-1"), "new"), http.StatusCreated)
 			cluster.waitForStatus(hasArchived(1))
 
-			// A flag that stays in the configuration does not abandon the next cluster.
+			// The permission does not outlast the processes.
 			cluster.rebootWithEmptyDisks()
-			requireNoError(t, cluster.RestartWithFlags([]string{"--abandon-clusters", oldID}, cluster.listVoterNames()...))
-			cluster.waitForStatus(hasWarning(newID))
+			cluster.startCommand("cluster", "create").waitForExit(1, newID)
 		})
 	}
 }

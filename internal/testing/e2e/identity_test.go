@@ -69,7 +69,7 @@ func TestRunningGatewayFindsVotersThatAllMoved(t *testing.T) {
 	port := reserveBasePort(t, 1)
 	gateway := localcluster.Member{Name: "gateway", Address: fmt.Sprint("127.0.0.1:", port), HTTPURL: fmt.Sprint("http://127.0.0.1:", port+1)}
 	startProcess(t, []string{
-		"quorlog", "serve", "--role", "gateway", "--name", gateway.Name, "--listen", gateway.Address,
+		"quorlog", "serve", "--role", "gateway", "--name", gateway.Name, "--listen", gateway.Address, "--cluster-id", cluster.GetClusterID(),
 		"--join", fmt.Sprintf("127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d", before.BasePort, after.BasePort, after.BasePort+2),
 	})
 	waitForEndOffset := func(expected event.Offset) {

@@ -40,6 +40,7 @@ type mixedCluster struct {
 
 // startMixedCluster runs the released binary on the members that isReleased selects.
 func startMixedCluster(t *testing.T, config localcluster.Config, releasedBinary string, isReleased func(localcluster.Member) bool) mixedCluster {
+	config.HasReleasedMembers = true
 	linkDirectory, wrapCommand := t.TempDir(), config.WrapCommand
 	config.WrapCommand = func(member localcluster.Member) []string {
 		binary := config.Executable

@@ -17,6 +17,7 @@ import (
 // Cluster owns the members' processes, which die with the calling process. It is safe for
 // concurrent use. Its methods panic on a name that is not a member's.
 type Cluster struct {
+	config          Config
 	manifestPath    string
 	planned         Members
 	unlockDirectory func()
@@ -28,6 +29,7 @@ type Cluster struct {
 	// signaled holds the processes whose exit was requested.
 	signaled  map[*process]bool
 	isStopped bool
+	clusterID string
 }
 
 // Start starts a cluster, on existing data if there is any, and writes its manifest once
@@ -54,6 +56,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{
+		config:          config,
 		manifestPath:    filepath.Join(config.Directory, ManifestName),
 		planned:         planMembers(config, cpus),
 		unlockDirectory: unlock,
@@ -80,8 +83,7 @@ func (c *Cluster) launchMembers(ctx context.Context, config Config) error {
 		func() error { return recordVoterCount(config) },
 		func() error { return issueCredentials(config, c.planned) },
 		func() error { return c.startMembers(voters) },
-		// Members that find no voter listening would back off before they join.
-		func() error { return c.waitUntilAll(ctx, voters.ListNames(), checkListening) },
+		func() error { return c.CreateCluster(ctx, config.CreationFlags...) },
 		func() error { return c.startMembers(others) },
 		func() error { return c.WaitUntilReady(ctx) },
 		c.writeManifest,
@@ -113,7 +115,7 @@ func (c *Cluster) startMembers(members Members) error {
 		case previous != nil && !previous.hasExited():
 			return fmt.Errorf("start %s: it is already running", member.Name)
 		}
-		started, err := startProcess(member, c.reportExit)
+		started, err := startProcess(c.pinMemberLocked(member), c.reportExit)
 		if err != nil {
 			return err
 		}

@@ -34,6 +34,8 @@ type Member struct {
 	ClientCredentials string `json:"client_credentials_dir,omitempty"`
 	// Command starts the member, in any working directory and with no special environment.
 	Command []string `json:"command"`
+	// environment is empty without Config.HasReleasedMembers.
+	environment []string
 }
 
 // Members is a list of members.

@@ -62,6 +62,10 @@ type Config struct {
 	Archive archive.Options
 	// IsSecure gives every member credentials.
 	IsSecure bool
+	// CreationFlags are further flags of `quorlog cluster create`.
+	CreationFlags []string
+	// HasReleasedMembers passes the cluster ID in the environment, because earlier releases reject the flag.
+	HasReleasedMembers bool
 	// WrapCommand, unless nil, returns the command to run instead of member.Command. A wrapper
 	// program must exec the member, so that signals reach it.
 	WrapCommand func(member Member) []string

@@ -45,7 +45,7 @@ func startProcess(member Member, onExit func(*process)) (*process, error) {
 		return nil, err
 	}
 	command := exec.Command(member.Command[0], member.Command[1:]...)
-	command.Env = FilterEnvironment(os.Environ())
+	command.Env = append(FilterEnvironment(os.Environ()), member.environment...)
 	command.Stdout, command.Stderr = logFile, logFile
 	// A separate process group keeps the terminal's SIGINT from bypassing the order of Stop.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

@@ -12,11 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-func checkListening(ctx context.Context, member Member) error {
-	_, err := member.FetchStatus(ctx)
-	return err
-}
-
 func checkReady(ctx context.Context, member Member, aliveNames []string) error {
 	status, err := member.FetchStatus(ctx)
 	if err != nil {
@@ -52,6 +47,23 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 
 // waitUntilAll polls each named member until check has succeeded on it once.
 func (c *Cluster) waitUntilAll(ctx context.Context, names []string, check func(context.Context, Member) error) error {
+	return c.runUntilExit(ctx, names, func(ctx context.Context) error {
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentPolls)
+		for _, name := range names {
+			group.Go(func() error {
+				if err := pollUntilSuccess(ctx, func() error { return check(ctx, c.GetMember(name)) }); err != nil {
+					return fmt.Errorf("%s is not ready: %w", name, err)
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	})
+}
+
+// runUntilExit returns the result of run, unless one of the named members exits first. It then cancels run, and returns an *ExitError.
+func (c *Cluster) runUntilExit(ctx context.Context, names []string, run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	for _, name := range names {
@@ -64,17 +76,7 @@ func (c *Cluster) waitUntilAll(ctx context.Context, names []string, check func(c
 			}
 		}()
 	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentPolls)
-	for _, name := range names {
-		group.Go(func() error {
-			if err := pollUntilSuccess(ctx, func() error { return check(ctx, c.GetMember(name)) }); err != nil {
-				return fmt.Errorf("%s is not ready: %w", name, err)
-			}
-			return nil
-		})
-	}
-	err := group.Wait()
+	err := run(ctx)
 	if exit, hasExited := errors.AsType[*ExitError](context.Cause(ctx)); hasExited {
 		return exit
 	}

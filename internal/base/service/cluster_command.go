@@ -1,0 +1,21 @@
+package service
+
+import "context"
+
+// ClusterAction is a subcommand of `quorlog cluster` that each voter must receive.
+type ClusterAction string
+
+// ActionCreate lets voters without a cluster form one.
+const ActionCreate ClusterAction = "create"
+
+// ClusterCommand is an operator's order to one voter process. The voter does not store it, so no restart repeats it.
+type ClusterCommand struct {
+	Action ClusterAction `json:"action"`
+	// SharesArchive permits an archive that already holds another cluster.
+	SharesArchive bool `json:"shares_archive,omitempty"`
+}
+
+// ClusterCommander takes a ClusterCommand. A refusal that a retry cannot remove is problem.InvalidRequest.
+type ClusterCommander interface {
+	RunClusterCommand(ctx context.Context, command ClusterCommand) error
+}

@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+func newClusterCommand() *cobra.Command {
+	return newCommandGroup("cluster", "Give voters a new cluster ID", newClusterCreateCommand())
+}
+
+func newClusterCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create",
+		Short: "Form a cluster from empty or restored voters, and print its ID",
+		Long: `Form a cluster from empty or restored voters, and print its ID. All voters must be running.
+
+Gateways and followers need the ID as --cluster-id. If the voters already serve a cluster,
+this changes nothing and prints that cluster's ID.`,
+		Example: "  export QUORLOG_CLUSTER_ID=$(quorlog cluster create --servers 10.0.0.1:7400)",
+		Args:    rejectArguments,
+	}
+	connection, order := addConnectionFlags(command), service.ClusterCommand{Action: service.ActionCreate}
+	command.Flags().BoolVar(&order.SharesArchive, "share-archive", false, "start an empty log although the voters' archive holds another cluster")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runFormation(command, connection, &clusterCreation{order: order})
+	}
+	return command
+}
+
+// formation is a command that gives the voters a new cluster ID.
+type formation interface {
+	// advance takes the next step. Until the cluster serves, it returns an error, which is a *pendingError if a later call may succeed.
+	advance(ctx context.Context, cluster *client.Client, report clusterReport) (clusterID, note string, err error)
+}
+
+// pendingError is why a formation has not finished yet.
+type pendingError struct{ error }
+
+func newPendingError(format string, arguments ...any) error {
+	return &pendingError{fmt.Errorf(format, arguments...)}
+}
+
+// runFormation repeats steps.advance for --timeout, and prints the cluster ID.
+func runFormation(command *cobra.Command, connection *connectionFlags, steps formation) error {
+	// Voters without a cluster have no list of revoked tokens, and the file cluster-id names the ID that this command replaces.
+	connection.keyHolderToken, connection.ignoresClusterIDFile = connection.signKeyHolderToken(newAttestationClaims), true
+	cluster, err := connection.newClient(service.RoleVoter)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	ctx, cancel := context.WithTimeout(command.Context(), connection.timeout)
+	defer cancel()
+	var lastErr error
+	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, formationPollInterval) {
+		var clusterID, note string
+		report, err := fetchReport(ctx, cluster, connection.timeout)
+		if err == nil {
+			clusterID, note, err = steps.advance(ctx, cluster, report)
+		}
+		_, isPending := errors.AsType[*pendingError](err)
+		switch {
+		case err == nil:
+			if note != "" {
+				fmt.Fprintln(command.ErrOrStderr(), note)
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), clusterID)
+			return err
+		case ctx.Err() != nil:
+			lastErr = cmp.Or(lastErr, err)
+		case errors.Is(err, client.ErrNoQuorum):
+			lastErr = fmt.Errorf("%w. Voters without a quorum need --credentials with the directory admin from `quorlog init`, which has the signing key", err)
+		case isPending || errors.Is(err, client.ErrUnreachable):
+			lastErr = err
+		default:
+			return err
+		}
+	}
+	return fmt.Errorf("no cluster ID after --timeout of %s: %w", connection.timeout, lastErr)
+}
+
+// clusterCreation is the formation of `cluster create`.
+type clusterCreation struct {
+	order        service.ClusterCommand
+	hasSentOrder bool
+}
+
+func (c *clusterCreation) advance(ctx context.Context, cluster *client.Client, report clusterReport) (clusterID, note string, err error) {
+	clusterIDs := listClusterIDs(report)
+	switch {
+	case len(clusterIDs) == 1 && clusterIDs[0] != "" && report.HasQuorum:
+		if !c.hasSentOrder {
+			note = "The voters already serve a cluster, so nothing was created. This is its ID:"
+		}
+		return clusterIDs[0], note, nil
+	case len(clusterIDs) > 1 || len(clusterIDs) == 1 && clusterIDs[0] != "":
+		return "", "", newPendingError("some voters already belong to cluster %s, and not all of them serve it; a new cluster needs empty or restored directories on all voters%s",
+			clusterIDs[len(clusterIDs)-1], formatWarnings(report))
+	}
+	if err := requireAllVoters(report); err != nil {
+		return "", "", err
+	}
+	voters := slices.DeleteFunc(slices.Clone(report.Voters), func(voter voterReport) bool { return !voter.AwaitsCreation })
+	c.hasSentOrder = c.hasSentOrder || len(voters) > 0
+	return "", "", cmp.Or(sendToVoters(ctx, cluster, voters, c.order), newPendingError("the voters have not formed a cluster%s", formatWarnings(report)))
+}
+
+// listClusterIDs returns the distinct IDs of the voters that answer, sorted. "" stands for voters that are in no cluster.
+func listClusterIDs(report clusterReport) (clusterIDs []string) {
+	for _, voter := range report.Voters {
+		if voter.Status != nil {
+			clusterIDs = append(clusterIDs, voter.ClusterID)
+		}
+	}
+	slices.Sort(clusterIDs)
+	return slices.Compact(clusterIDs)
+}
+
+func requireAllVoters(report clusterReport) error {
+	if len(report.Voters) == 0 {
+		return newPendingError("the member at --servers knows no voter; name a voter's --listen address")
+	}
+	var failures []string
+	for _, voter := range report.Voters {
+		if voter.Status == nil {
+			failures = append(failures, voter.listWarnings()...)
+		}
+	}
+	if len(failures) > 0 {
+		return newPendingError("all voters must be running, and reachable from here at their advertised addresses:\n%s", strings.Join(failures, "\n"))
+	}
+	return nil
+}
+
+// sendToVoters is concurrent, because a voter's check of the archive waits for those of the others.
+func sendToVoters(ctx context.Context, cluster *client.Client, voters []voterReport, order service.ClusterCommand) error {
+	var group errgroup.Group
+	for _, voter := range voters {
+		group.Go(func() error {
+			if err := cluster.SendClusterCommand(ctx, voter.Address, order); err != nil {
+				return fmt.Errorf("%s: %w", voter.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func formatWarnings(report clusterReport) string {
+	return strings.Join(append([]string{""}, report.Warnings...), "\n")
+}

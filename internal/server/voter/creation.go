@@ -1,0 +1,90 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/server/member"
+)
+
+const (
+	emptyVoterWarning = "this voter has no data, and waits for a cluster. If one exists, start its other voters, or run `quorlog restore`. " +
+		"To start a new, empty log, run `quorlog cluster create`"
+	restoredVoterWarning = "this voter has a restored log, and waits for `quorlog cluster create` to make it a cluster"
+	pinnedVoterWarning   = "this voter has no data, and joins only cluster %s. Start that cluster's other voters. " +
+		"To form another cluster, restart this voter without --cluster-id and without the file cluster-id in --credentials"
+)
+
+// creation keeps a voter that is in no cluster from forming one until an operator orders it.
+type creation struct {
+	consensus *consensus
+	// pinnedID is member.Config.ClusterID.
+	pinnedID   event.ClusterID
+	isRestored bool
+}
+
+// newCreation must precede the replica's first input. It fails if image is from another cluster than config.ClusterID.
+func newCreation(config member.Config, c *consensus, image raft.DiskImage) (*creation, error) {
+	if storedID := c.replica.GetClusterID(); !storedID.IsZero() && !config.ClusterID.IsZero() && storedID != config.ClusterID {
+		return nil, fmt.Errorf("--data-dir %s belongs to cluster %s, and this voter is pinned to cluster %s; "+
+			"correct --data-dir, or else --cluster-id or the file cluster-id in --credentials", config.DataDirectory, storedID, config.ClusterID)
+	}
+	c.replica.PinCluster(config.ClusterID)
+	return &creation{consensus: c, pinnedID: config.ClusterID, isRestored: !image.RestoredFrom.IsZero()}, nil
+}
+
+// RunClusterCommand implements service.ClusterCommander.
+func (r *creation) RunClusterCommand(ctx context.Context, command service.ClusterCommand) error {
+	if command.Action != service.ActionCreate {
+		return problem.Errorf(problem.InvalidRequest, "action is %.64q; use %q", command.Action, service.ActionCreate)
+	}
+	c := r.consensus
+	switch {
+	case !r.isAwaited():
+		return nil
+	case !r.pinnedID.IsZero():
+		return problem.Errorf(problem.InvalidRequest, pinnedVoterWarning, r.pinnedID)
+	case c.tieredLog.archiver != nil && !r.isRestored:
+		if err := c.tieredLog.archiver.CheckNewCluster(ctx, command.SharesArchive); err != nil {
+			return problem.Errorf(problem.InvalidRequest, "%v", err)
+		}
+	}
+	c.logger.Info("an operator ordered the creation of a cluster")
+	c.applyInput(func(now clock.Instant) { c.replica.HoldBootstrap(now, false) })
+	return nil
+}
+
+func (r *creation) isAwaited() bool {
+	r.consensus.mutex.Lock()
+	defer r.consensus.mutex.Unlock()
+	return r.consensus.replica.AwaitsCreation()
+}
+
+func (r *creation) addStatus(status *service.Status) {
+	switch status.AwaitsCreation = r.isAwaited(); {
+	case !status.AwaitsCreation:
+	case !r.pinnedID.IsZero():
+		status.Warnings = append(status.Warnings, fmt.Sprintf(pinnedVoterWarning, r.pinnedID))
+	case r.isRestored:
+		status.Warnings = append(status.Warnings, restoredVoterWarning)
+	default:
+		status.Warnings = append(status.Warnings, emptyVoterWarning)
+	}
+}
+
+// logWait puts the reason in the log of a voter that still has no cluster after creationNoticeDelay.
+func (r *creation) logWait(ctx context.Context) {
+	var status service.Status
+	if notify.Sleep(ctx, creationNoticeDelay) {
+		r.addStatus(&status)
+	}
+	for _, warning := range status.Warnings {
+		r.consensus.logger.Warn(warning)
+	}
+}
