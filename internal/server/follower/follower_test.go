@@ -219,7 +219,7 @@ func getJSON(t *testing.T, url string, body any) {
 func TestFirstReadAfterRestartCoversEarlierCommits(t *testing.T) {
 	log, leaderAddress := startLeader(t, new(atomic.Bool))
 	config := member.Config{
-		Role: service.RoleFollower, Name: "follower-1", ListenAddress: "127.0.0.1:0", JoinAddresses: []string{leaderAddress},
+		Role: service.RoleFollower, ClusterID: event.ClusterID{1}, Name: "follower-1", ListenAddress: "127.0.0.1:0", JoinAddresses: []string{leaderAddress},
 		Memory: sizing.Plan{TailBytes: 1 << 20}, CacheBytes: 1 << 20, Logger: discardLogger,
 	}
 	directory, emptyDirectory := t.TempDir(), t.TempDir()
@@ -256,7 +256,7 @@ func TestFollowerWithStalledFeedIsNotReady(t *testing.T) {
 	isFeedDown.Store(true)
 	log, leaderAddress := startLeader(t, &isFeedDown)
 	config := member.Config{
-		Role: service.RoleFollower, Name: "follower-1", ListenAddress: "127.0.0.1:0", HTTPListenAddress: findFreeAddress(t),
+		Role: service.RoleFollower, ClusterID: event.ClusterID{1}, Name: "follower-1", ListenAddress: "127.0.0.1:0", HTTPListenAddress: findFreeAddress(t),
 		JoinAddresses: []string{leaderAddress}, DataDirectory: t.TempDir(), Memory: sizing.Plan{TailBytes: 1 << 20}, CacheBytes: 1 << 20, Logger: discardLogger,
 	}
 	t.Cleanup(member.StartComponent(func(ctx context.Context) {

@@ -106,7 +106,7 @@ func startGateway(t *testing.T, name, listenAddress, joinAddress string) (baseUR
 	httpAddress := reserveAddress(t, "127.0.74.1")
 	return "http://" + httpAddress, startMember(t, func(ctx context.Context) error {
 		return Run(ctx, member.Config{
-			Role: service.RoleGateway, Name: name, ListenAddress: listenAddress, HTTPListenAddress: httpAddress,
+			Role: service.RoleGateway, ClusterID: event.ClusterID{1}, Name: name, ListenAddress: listenAddress, HTTPListenAddress: httpAddress,
 			JoinAddresses: []string{joinAddress}, Memory: sizing.Plan{TailBytes: 1 << 20}, Logger: slog.New(slog.DiscardHandler),
 		})
 	})

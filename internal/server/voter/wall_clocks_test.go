@@ -65,6 +65,12 @@ func startVoters(t *testing.T, voters ...*clockTestVoter) {
 		})
 		t.Cleanup(v.stop)
 	}
+	for _, v := range voters {
+		v.waitForStatus(t, func(service.Status) bool { return true })
+		if err := v.client.SendClusterCommand(t.Context(), v.config.ListenAddress, client.ClusterCommand{Action: service.ActionCreate}); err != nil {
+			t.Fatal(err)
+		}
+	}
 	voters[0].waitForStatus(t, func(status service.Status) bool { return status.HasQuorum })
 }
 

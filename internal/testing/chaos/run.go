@@ -92,7 +92,6 @@ type run struct {
 	// voterNames starts with the voter that led when the first step ran.
 	voterNames []string
 	clusterID  event.ClusterID
-	// otherClusterID, unless empty, is that of sourceOther, which has the same voter names.
 	// topicOffsets covers the loads that have been checked.
 	topicOffsets checker.TopicOffsets
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/transport/dnstest"
 	"github.com/quorlog/quorlog/internal/server/follower"
@@ -20,6 +21,7 @@ import (
 
 // namedCluster has 5 voters, a follower and a gateway in this process, which know each other only by host name.
 type namedCluster struct {
+	clusterID  event.ClusterID
 	t          *testing.T
 	nameServer dnstest.Server
 	voters     []service.Endpoint
@@ -42,12 +44,26 @@ func startNamedCluster(t *testing.T, lookupDelay time.Duration) *namedCluster {
 	for _, endpoint := range c.voters {
 		c.startMember(endpoint, service.RoleVoter, voter.Run)
 	}
+	c.createCluster()
 	c.startMember(endpoints[5], service.RoleFollower, follower.Run)
 	c.startMember(endpoints[6], service.RoleGateway, gateway.Run)
 	for _, name := range names {
 		c.waitUntilReady(name)
 	}
 	return c
+}
+
+// createCluster replaces `quorlog cluster create`, which cannot resolve the voters' names.
+func (c *namedCluster) createCluster() {
+	for _, voter := range c.voters {
+		_, port, _ := net.SplitHostPort(voter.Address)
+		waitUntil(c.t, func() error {
+			return c.clients[voter.Name].SendClusterCommand(c.t.Context(), "127.0.0.1:"+port, client.ClusterCommand{Action: service.ActionCreate})
+		})
+	}
+	var err error
+	c.clusterID, err = event.ParseClusterID(c.waitUntilReady(c.voters[0].Name).ClusterID)
+	requireNoError(c.t, err)
 }
 
 func (c *namedCluster) startMember(endpoint service.Endpoint, role service.Role, run func(context.Context, member.Config) error) {
@@ -60,7 +76,7 @@ func (c *namedCluster) startMember(endpoint service.Endpoint, role service.Role,
 	if role == service.RoleVoter {
 		config.Voters = c.voters
 	} else {
-		config.JoinAddresses = []string{c.voters[0].Address}
+		config.JoinAddresses, config.ClusterID = []string{c.voters[0].Address}, c.clusterID
 	}
 	c.clients[endpoint.Name] = connectClient(c.t, client.Config{Servers: []string{config.ListenAddress}, DisableDiscovery: true})
 	c.stops[endpoint.Name] = member.StartComponent(func(ctx context.Context) {

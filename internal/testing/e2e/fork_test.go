@@ -101,7 +101,7 @@ func TestNewMemberWaitsWhileItsSeedsAreTied(t *testing.T) {
 	seeds := pair.own.GetMember("follower-1").Address + "," + pair.other.GetMember("follower-1").Address
 	pair.waitUntilBothDiscoverLeaders(t, "follower-1")
 	startProcess(t, []string{gateway.Command[0], "serve", "--role", "gateway", "--name", gateway.Name,
-		"--listen", gateway.Address, "--http-listen", strings.TrimPrefix(gateway.HTTPURL, "http://"), "--join", seeds})
+		"--listen", gateway.Address, "--http-listen", strings.TrimPrefix(gateway.HTTPURL, "http://"), "--join", seeds, "--cluster-id", pair.own.GetClusterID()})
 	waitUntil(t, func() error {
 		status, err := gateway.FetchStatus(t.Context())
 		return errors.Join(err, checkContains(fmt.Sprint(status.Warnings), "follow different leaders"))

@@ -10,7 +10,7 @@ import (
 )
 
 // TestScripts runs each script of testdata against its own cluster. Scripts have the variables
-// $VOTER_1_ADDRESS, $VOTER_1_DATA and so on, $SPARE_ADDRESS, and these commands:
+// $VOTER_1_ADDRESS, $VOTER_1_DATA and so on, $SPARE_ADDRESS, $CLUSTER_ID, and these commands:
 //
 //	kill-members NAME...
 //	terminate-members NAME...
@@ -43,6 +43,7 @@ func (c testCluster) setScriptVariables(environment *testscript.Env) error {
 	environment.Setenv("GORACE", "atexit_sleep_ms=0")
 	environment.Setenv("QUORLOG_CLUSTER_FILE", c.ManifestPath())
 	environment.Setenv("QUORLOG_TIMEOUT", waitTimeout.String())
+	environment.Setenv("CLUSTER_ID", c.GetClusterID())
 	environment.Setenv("SPARE_ADDRESS", fmt.Sprint("127.0.0.1:", reserveBasePort(c.t, 1)))
 	for _, member := range c.ListMembers() {
 		prefix := strings.ToUpper(strings.ReplaceAll(member.Name, "-", "_"))

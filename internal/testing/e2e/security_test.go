@@ -224,6 +224,9 @@ func TestInitServeAndExpiryWarning(t *testing.T) {
 	serveVoter := []string{"serve", "--role", "voter", "--name", "a", "--listen", voterAddress, "--voters", "a=" + voterAddress, "--data-dir", t.TempDir(), "--runtime-dir", t.TempDir()}
 	startCommand(append(serveVoter, "--credentials", directory+"/members/g")...).waitForExit(1, `is for the gateway "g"`)
 	startCommand(append(serveVoter, "--credentials", directory+"/members/a")...).waitForOutput("https://")
+	creation := startCommand("cluster", "create", "--servers", voterAddress, "--credentials", directory+"/admin")
+	creation.waitForExit(0, "")
+	requireNoError(t, os.WriteFile(directory+"/members/g/cluster-id", []byte(creation.readOutput()), 0o644))
 	startCommand("serve", "--role", "gateway", "--name", "g", "--listen", "127.0.0.1:0", "--join", voterAddress, "--credentials", directory+"/members/g")
 	waitUntil(t, func() error {
 		status := startCommand("status", "--servers", voterAddress, "--credentials", directory+"/admin")

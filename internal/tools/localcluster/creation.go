@@ -23,6 +23,9 @@ func (c *Cluster) CreateCluster(ctx context.Context, flags ...string) error {
 
 func (c *Cluster) runFormation(ctx context.Context, action string, flags []string) error {
 	voters := slices.DeleteFunc(c.ListMembers().FilterByRole(service.RoleVoter), func(voter Member) bool { return c.isSignaled(c.getProcess(voter.Name)) })
+	if err := c.waitUntilAll(ctx, voters.ListNames(), checkListening); err != nil {
+		return err
+	}
 	arguments := slices.Concat([]string{"cluster", action, "--servers", strings.Join(voters.ListAddresses(), ","), "--credentials", voters[0].ClientCredentials}, flags)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// The command's own timeout comes first, so that it reports what the voters wait for.

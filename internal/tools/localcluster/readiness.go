@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -11,6 +12,11 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/service"
 )
+
+func checkListening(ctx context.Context, member Member) error {
+	_, err := member.SendRequest(ctx, http.MethodGet, "/healthz", nil)
+	return err
+}
 
 func checkReady(ctx context.Context, member Member, aliveNames []string) error {
 	status, err := member.FetchStatus(ctx)
