@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -66,7 +67,7 @@ func runFormation(command *cobra.Command, connection *connectionFlags, steps for
 	var lastErr error
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, formationPollInterval) {
 		var clusterID, note string
-		report, err := fetchReport(ctx, cluster, connection.timeout)
+		report, err := fetchFormationReport(ctx, cluster, connection)
 		if err == nil {
 			clusterID, note, err = steps.advance(ctx, cluster, report)
 		}
@@ -89,6 +90,29 @@ func runFormation(command *cobra.Command, connection *connectionFlags, steps for
 		}
 	}
 	return fmt.Errorf("no cluster ID after --timeout of %s: %w", connection.timeout, lastErr)
+}
+
+// fetchFormationReport also finds a voter in --servers whose advertised address is unreachable from here, as through a forwarded port.
+func fetchFormationReport(ctx context.Context, cluster *client.Client, connection *connectionFlags) (clusterReport, error) {
+	report, err := fetchReport(ctx, cluster, connection.timeout)
+	if err != nil || requireAllVoters(report) == nil {
+		return report, err
+	}
+	addresses, err := connection.listServers(service.RoleVoter)
+	ctx, cancel := context.WithTimeout(ctx, voterStatusTimeout)
+	defer cancel()
+	statuses := make([]service.Status, len(addresses))
+	var requests sync.WaitGroup
+	for index, address := range addresses {
+		requests.Go(func() { statuses[index], _ = cluster.GetStatus(ctx, address) }) // The report has the voter's error.
+	}
+	requests.Wait()
+	for index, voter := range report.Voters {
+		if found := slices.IndexFunc(statuses, func(status service.Status) bool { return status.Name == voter.Name }); voter.Status == nil && found >= 0 {
+			report.Voters[index] = voterReport{Name: voter.Name, Address: addresses[found], Status: &statuses[found]}
+		}
+	}
+	return buildReport(nil, report.Voters), err
 }
 
 // clusterCreation is the formation of `cluster create`.
@@ -139,7 +163,7 @@ func requireAllVoters(report clusterReport) error {
 		}
 	}
 	if len(failures) > 0 {
-		return newPendingError("all voters must be running, and reachable from here at their advertised addresses:\n%s", strings.Join(failures, "\n"))
+		return newPendingError("all voters must be running, and reachable from here at their advertised addresses or through --servers:\n%s", strings.Join(failures, "\n"))
 	}
 	return nil
 }

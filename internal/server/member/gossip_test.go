@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -33,6 +34,10 @@ func TestMemberRejoinsGossipAfterLeaving(t *testing.T) {
 	config := makeVoterConfig()
 	config.Voters = []service.Endpoint{{Name: config.Name, Address: "127.0.0.1:1"}}
 	voter := serveHost(t, config)
+	config.ClusterID = event.ClusterID{1}
+	if err := voter.Identity.AdoptClusterID(config.ClusterID); err != nil {
+		t.Fatal(err)
+	}
 	config.Name, config.Role, config.Voters, config.JoinAddresses = "gateway", service.RoleGateway, nil, []string{voter.Config.AdvertiseAddress}
 	gateway := serveHost(t, config)
 	for range 2 {

@@ -88,7 +88,9 @@ func (h *Host) searchLostLeader(ctx context.Context) {
 	addresses := h.listSeedAddresses()
 	for delay := searchBackoff.Min; len(addresses) > 0 && notify.Sleep(ctx, backoff.AddJitter(delay, rand.Float64())); {
 		if !h.Uplink.HasLostLeader() {
-			delay = searchBackoff.Min
+			if delay = searchBackoff.Min; h.foreignSeedWarning.Load() != nil {
+				h.surveySeeds(ctx, addresses)
+			}
 			continue
 		}
 		delay = searchBackoff.GetDelay(delay)

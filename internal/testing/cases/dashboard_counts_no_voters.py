@@ -11,6 +11,7 @@ BROWSER_FLAGS = ["--headless", "--no-sandbox", "--disable-gpu", "--disable-backg
 def check_voter_count_is_true():
     cluster = Cluster()
     gateway = cluster.add_member("gateway")
+    cluster.id = "1" * 20 + "0" * 12  # Creation replaces it.
     cluster.start_until_ready() if IS_CONTROL else start_members([gateway])
     wait_until(gateway.get_status, "the gateway to answer")
     page = run_required("chromium", *BROWSER_FLAGS, "--virtual-time-budget=3000", "--dump-dom", f"http://{gateway.ip}:{HTTP_PORT}/")

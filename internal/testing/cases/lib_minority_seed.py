@@ -2,7 +2,7 @@
 import signal
 import time
 
-from harness import IS_CONTROL, Cluster, allocate_ip, drop_packets, expect, poll_until, start_process, stop_dropping_packets, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, allocate_ip, drop_packets, expect, poll_until, stop_dropping_packets, stop_members, wait_until
 from lib_known import create_cold_copy, read_page, start_follower
 
 
@@ -53,7 +53,7 @@ def is_disputed(member):
 def restart_if_disputed(member):
     if is_disputed(member):
         stop_members([member], signal.SIGTERM)
-        member.process = start_process(member.log_path, *member.process.args)
+        member.start_with_flags(*member.process.args[2:])
 
 
 def restart_follower_beside_copy(moves_production=False):

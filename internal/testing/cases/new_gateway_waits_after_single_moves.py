@@ -4,7 +4,7 @@ The two others are restarted without a reboot. A gateway starts with the origina
 Expected (docs/operations.md: --join needs an update only if most voters move at once): it joins. CONTROL=1 omits the move and return."""
 import signal
 
-from harness import IS_CONTROL, Cluster, allocate_ip, are_ready, expect, list_warnings, poll_until, run_case, start_members, start_process, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, allocate_ip, are_ready, expect, list_warnings, poll_until, run_case, start_members, stop_members, wait_until
 
 
 def check_gateway_joins():
@@ -30,7 +30,7 @@ def check_gateway_joins():
         restart_voters([voter], [allocate_ip()])
     for voter in cluster.voters[3:]:
         restart_voters([voter])
-    gateway.process = start_process(gateway.log_path, *gateway.process.args)
+    gateway.start_with_flags(*gateway.process.args[2:])
     expect(poll_until(gateway.is_ready, 15), f"after 15 s the gateway warns: {list_warnings([gateway])}")
     return "the gateway joined"
 

@@ -4,7 +4,7 @@ Expected (docs/guarantees.md, When the cluster waits): the old process retires, 
 the other voters have committed other events. CONTROL=1 only reboots the voters at their addresses."""
 import signal
 
-from harness import IS_CONTROL, Cluster, allocate_ip, expect, list_states, list_warnings, poll_until, run_case, start_process, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, allocate_ip, expect, list_states, list_warnings, poll_until, run_case, stop_members, wait_until
 
 
 def check_returning_voter_retires():
@@ -22,7 +22,7 @@ def check_returning_voter_retires():
     cluster.voters[0] = replacement = cluster.create_replacement(replaced)
     replacement.start_process()
     wait_until(replacement.is_ready, "the replacement")
-    replaced.process = start_process(replaced.log_path, *replaced.process.args)
+    replaced.start_with_flags(*replaced.process.args[2:])
     expect(poll_until(lambda: "taken over" in " ".join(list_warnings([replaced])), 15),
            f"after 15 s the old process is {list_states([replaced])}, and warns: {list_warnings([replaced])}")
     return "the old process retired"

@@ -81,6 +81,12 @@ func startPlannedCluster(t testing.TB, config localcluster.Config) testCluster {
 	return testCluster{cluster, t, config}
 }
 
+// createCluster follows a restore of running voters. Followers and gateways join the result when they restart.
+func (c testCluster) createCluster() {
+	c.t.Helper()
+	requireNoError(c.t, c.CreateCluster(newWaitContext(c.t)))
+}
+
 func (c testCluster) waitUntilReady() {
 	c.t.Helper()
 	requireNoError(c.t, c.WaitUntilReady(newWaitContext(c.t)))

@@ -133,7 +133,7 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 	requireStatusCode(t, postEvent(t, gateway, "lost-4"), http.StatusCreated)
 
 	requireNoError(t, cluster.Kill(follower.Name))
-	startProcess(t, append(follower.Command, "--allow-unpinned-reads")).waitForOutput("listening")
+	startProcess(t, append(cluster.GetMember(follower.Name).Command, "--allow-unpinned-reads")).waitForOutput("listening")
 	waitUntil(t, func() error {
 		if reply := sendHTTP(t, http.MethodGet, follower.HTTPURL+"/v1/events?from=6", "", ""); reply.StatusCode != http.StatusOK {
 			return fmt.Errorf("reply = %+v", reply)
@@ -164,6 +164,7 @@ func TestRestoredVoterDoesNotTakeTheClusterIDOfTheOldLeader(t *testing.T) {
 	cluster.waitForStatus(hasWarning("from which the running cluster did not start"), replicas[0])
 	time.Sleep(time.Second) // For this long, the old leader keeps its majority and announces itself to that voter.
 	cluster.installCopies(restored, leader, replicas[1])
+	cluster.createCluster()
 	if status := cluster.waitForStatus(func(s service.Status) bool { return s.IsReady }, replicas[0]); status.ClusterID == oldID {
 		t.Errorf("%s serves the restored log under the old cluster ID %s", status.Name, oldID)
 	}
@@ -183,6 +184,7 @@ func TestRestoredVotersJoinNeitherAnOldNorAnEmptyVoter(t *testing.T) {
 	requireNoError(t, errors.Join(cluster.Kill("voter-3"), os.RemoveAll(cluster.GetMember("voter-3").DataDirectory), cluster.Reboot("voter-3")))
 	cluster.waitForStatus(hasWarning("the same `quorlog restore`"))
 	cluster.installCopies(restored, "voter-3")
+	cluster.createCluster()
 	cluster.waitForStatus(func(s service.Status) bool { return s.IsReady && s.ClusterID != oldID && s.EndOffset == 4 })
 
 	// The old gateway and follower still run, and serve nothing of the new cluster.

@@ -134,6 +134,7 @@ func TestClusterRefusesTokensThatItDoesNotList(t *testing.T) {
 	names := cluster.ListMembers().ListNames()
 	requireNoError(t, cluster.Kill(names...))
 	cluster.installCopies(restored, cluster.ListMembers().FilterByRole(service.RoleVoter).ListNames()...)
+	cluster.createCluster()
 	requireNoError(t, errors.Join(cluster.Wipe("follower-1"), cluster.Restart("gateway-1")))
 	cluster.waitUntilReady()
 
