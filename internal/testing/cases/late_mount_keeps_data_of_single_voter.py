@@ -1,12 +1,12 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: a single voter acknowledges 5 events. It then starts on the empty mount point of its data disk, and forms a new log. The disk is
+"""Steps: a single voter acknowledges 5 events. It then starts on the empty mount point of its data disk, and the operator creates a new log there. The disk is
 mounted while it runs, and the voter is restarted.
 Expected: the voter exits without writing to the disk, and after the restart it continues the original log. CONTROL=1 mounts the disk before the start."""
 import os
 import signal
 import time
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, poll_until, run_case, run_command, run_required, stop_members, wait_until
+from harness import IS_CONTROL, QUORLOG, Cluster, expect, poll_until, require, run_case, run_command, run_required, stop_members, wait_until
 
 
 def check_original_log_survives():
@@ -19,7 +19,8 @@ def check_original_log_survives():
     os.mkdir(voter.data_directory)
     voter.replace_runtime_directory()
     if not IS_CONTROL:
-        cluster.start_until_ready()
+        voter.start_process()
+        require(not (error := cluster.run_formation("create")), error)
         # A write that the voter starts between the mount and its next check is not prevented. Its only delayed writes are the first checkpoint and the end of the idle log.
         synced_path = voter.data_directory / "synced"
         wait_until(lambda: (voter.data_directory / "logstate").exists() and synced_path.exists() and any(synced_path.read_bytes()), "the first checkpoint")
