@@ -45,7 +45,7 @@ type Config struct {
 	DisableDiscovery bool
 	// ClusterID, unless empty, makes any other cluster, such as a restored one, fail with
 	// [ErrHistoryMismatch]. See [Client.GetClusterID]. If it is empty and the cluster was restored,
-	// an offset beyond the restore point fails likewise, unless AllowUnpinnedReads is set.
+	// an offset above 0 fails likewise, unless AllowUnpinnedReads is set.
 	ClusterID string
 	// AllowUnpinnedReads states that every offset which the program passes to this Client comes from
 	// this Client: from a named cursor, a receipt or a page. It then needs no ClusterID after a restore.

@@ -11,7 +11,8 @@ import (
 
 const restoreOffset, storedOffset = 4, 6
 
-var restoredClusterID = event.NewClusterID([16]byte{1}, event.LogPosition{Index: 1, EndOffset: restoreOffset})
+// restoredClusterID has a restore offset above 0, as v0.3.0 wrote them.
+var restoredClusterID = event.ClusterID{1, 15: restoreOffset + 1}
 
 func startRestoredServer(t *testing.T, allowsUnpinnedReads bool) (address string) {
 	backend := servicetest.FillLog(t, 20, 1, 1).NewBackend()

@@ -43,7 +43,7 @@ func newCursorListCommand(usage, summary string) *cobra.Command {
 func newCursorCommand(usage, summary string, checkArguments cobra.PositionalArgs, action clientAction) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary}
 	connection := addConnectionFlags(command)
-	command.Flags().Var(&connection.clusterID, "cluster-id", "fail on any other cluster; a restored cluster needs it for an OFFSET beyond the end of its archive")
+	command.Flags().Var(&connection.clusterID, "cluster-id", "fail on any other cluster; a restored cluster needs it for an OFFSET above 0")
 	command.Args, command.RunE = addUsageToError(checkArguments), connection.bindVoterClient(action)
 	return command
 }

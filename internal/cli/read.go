@@ -42,7 +42,7 @@ func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
 	flags.String("key-base64", "", "the same for a binary key, in `BASE64`")
 	flags.String("key-prefix", "", "print only events whose key starts with `PREFIX`")
 	flags.StringArray("header", nil, "print only events with this `NAME=VALUE` header, or NAME with any value; repeatable")
-	flags.Var(&options.connection.clusterID, "cluster-id", "cluster that --from belongs to; a restored cluster needs it beyond the end of its archive")
+	flags.Var(&options.connection.clusterID, "cluster-id", "cluster that --from belongs to; a restored cluster needs it above offset 0")
 	markAlternatives(command, "from", "since")
 	markAlternatives(command, "key", "key-base64")
 	// QUORLOG_KEY, QUORLOG_TOPIC or QUORLOG_HEADER, exported for append, would omit events and advance a cursor past them.

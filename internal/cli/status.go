@@ -122,8 +122,8 @@ func printClusterAndArchive(output io.Writer, voters []voterReport) {
 			newest = voter.Archive
 		}
 	}
-	if restoreOffset, isRestored := event.ClusterID(clusterID).GetRestoreOffset(); isRestored {
-		fmt.Fprintf(output, "\nThe cluster ID is %s. Its log was first restored at offset %d.\n", &clusterID, restoreOffset)
+	if _, isRestored := event.ClusterID(clusterID).GetRestoreOffset(); isRestored {
+		fmt.Fprintf(output, "\nThe cluster ID is %s. Its log was restored or forked.\n", &clusterID)
 	} else if clusterID.String() != "" {
 		fmt.Fprintf(output, "\nThe cluster ID is %s.\n", &clusterID)
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 func TestRunningConsumerDetectsARestoreThatLowersTheLeaderEpoch(t *testing.T) {
-	first, second := event.NewClusterID([16]byte{9}, event.LogPosition{Index: 1}), event.NewClusterID([16]byte{1}, event.LogPosition{Index: 2, EndOffset: 4})
+	first, second := event.NewClusterID([16]byte{9}, event.LogPosition{Index: 1}), event.ClusterID{1, 15: 4 + 1}
 	if getLeaderEpoch(second) >= getLeaderEpoch(first) {
 		t.Fatalf("the second epoch is %d, expected below %d", getLeaderEpoch(second), getLeaderEpoch(first))
 	}
@@ -43,7 +43,7 @@ func TestRunningConsumerDetectsARestoreThatLowersTheLeaderEpoch(t *testing.T) {
 
 func TestRestoredClusterFencesEpochZeroOnlyForClientsThatTrackEpochs(t *testing.T) {
 	const topicNameFetchVersion = 11
-	clusterID := event.NewClusterID([16]byte{1}, event.LogPosition{Index: 2, EndOffset: 4})
+	clusterID := event.ClusterID{1, 15: 4 + 1}
 	config := newConfig(servicetest.FillLog(t, 1, 10, 1))
 	config.Backend.HistoryGuard = service.HistoryGuard{GetClusterID: func() event.ClusterID { return clusterID }}
 	for _, test := range []struct {

@@ -25,37 +25,28 @@ func DecodeClusterID(decoder *wire.Decoder) (id ClusterID) {
 	return id
 }
 
-// A ClusterID holds the offset at which its log was first restored, so that every member and client
-// knows it without a request:
+// A ClusterID states whether its log has a parent, so that every member and client knows it without a request:
 //
-//	hash 10 bytes | 0, or the restore offset plus 1, big-endian in 6 bytes
+//	new log           hash 10 bytes | 0 in 6 bytes
+//	restored, forked  hash 7 bytes | 3 bytes of the checksum of the log's end then | the restore offset plus 1, big-endian in 6 bytes
 const restoreOffsetMask = 1<<48 - 1
 
-// NewClusterID returns the ID of a cluster whose initial voters' logs end at start, which is zero
-// unless they were restored.
+// NewClusterID returns the ID of a cluster whose initial voters' logs end at start, which is zero unless they were restored or forked.
+// The restore offset is then 0, because no voter knows which other successors its ancestors had:
+//
+//  1. B is restored from A at offset 4, and a reader follows B to offset 5.
+//  2. B is lost without a trace, and C is restored from a directory of A that ends at offset 6.
+//  3. If C admitted every offset up to 6, the reader would skip C's event 4.
 func NewClusterID(hash [16]byte, start LogPosition) ClusterID {
-	low := binary.BigEndian.Uint64(hash[8:]) &^ restoreOffsetMask
+	binary.BigEndian.PutUint64(hash[8:], binary.BigEndian.Uint64(hash[8:])&^restoreOffsetMask)
 	if start.Index > 0 {
-		low |= uint64(start.EndOffset+1) & restoreOffsetMask
+		copy(hash[7:10], binary.BigEndian.AppendUint64(nil, uint64(start.Checksum)))
+		hash[15] = 1
 	}
-	binary.BigEndian.PutUint64(hash[8:], low)
 	return hash
 }
 
-// DeriveSuccessor is NewClusterID for initial voters that were restored from the archive of cluster id,
-// which is zero if they were not. The successor keeps the offset of an earlier restore:
-//
-//  1. A reader stops at offset 6 of cluster A.
-//  2. B is restored from A at offset 4, and C from B at offset 8.
-//  3. If C admitted every offset up to 8, the reader would skip B's events 4 and 5.
-func (id ClusterID) DeriveSuccessor(hash [16]byte, start LogPosition) ClusterID {
-	if offset, isRestored := id.GetRestoreOffset(); isRestored {
-		start.EndOffset = min(start.EndOffset, offset)
-	}
-	return NewClusterID(hash, start)
-}
-
-// GetRestoreOffset returns the first offset at which a restored cluster may differ from any of its ancestors.
+// GetRestoreOffset returns the first offset at which a restored cluster may differ from a related one. It is above 0 only in IDs from v0.3.0 and earlier.
 func (id ClusterID) GetRestoreOffset() (offset Offset, isRestored bool) {
 	stored := binary.BigEndian.Uint64(id[8:]) & restoreOffsetMask
 	return Offset(max(stored, 1) - 1), stored > 0

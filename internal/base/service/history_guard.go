@@ -43,8 +43,8 @@ func (g HistoryGuard) CheckPosition(nextOffset event.Offset, pinned event.Cluste
 		return nil
 	}
 	if isRestored {
-		cause += fmt.Sprintf("; this log was first restored from an archive that ends at offset %d, and a reader must go back to "+
-			"the end offset of the earliest restore that it missed, if it was beyond that", restoreOffset)
+		cause += "; this log was restored or forked, and a reader must go back to the end offset that `quorlog restore` or `cluster fork` printed, " +
+			"if it was beyond that; after several, use the lowest that the reader missed"
 	}
 	return problem.Errorf(problem.HistoryMismatch, "%s; for a position in this cluster's log, pass %s=%s", cause, parameter, actual)
 }

@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"cmp"
 	"crypto/sha256"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -21,7 +20,7 @@ import (
 // Voters that were restored from an archive are new too, and start with a log. The hash covers
 // its end, so they form a cluster only if all were restored to the same batch.
 type bootstrap struct {
-	restoredFrom, restoreSibling event.ClusterID
+	restoredFrom event.ClusterID
 	// pinnedID, unless zero, is the only cluster that this voter joins.
 	pinnedID event.ClusterID
 
@@ -127,8 +126,7 @@ func (r *Replica) isForeignTo(clusterID event.ClusterID) bool {
 	if source.IsZero() || clusterID.IsZero() {
 		return false
 	}
-	return clusterID == source || clusterID == r.bootstrap.restoreSibling ||
-		!r.state.HasLostData && clusterID != r.bootstrap.deriveClusterID(clusterID, r.log.getLast())
+	return clusterID == source || !r.state.HasLostData && clusterID != event.NewClusterID(clusterID, r.log.getLast())
 }
 
 func (r *Replica) handleBootstrap(message *Message) {
@@ -165,11 +163,7 @@ func (b *bootstrap) hashInitialVoters(start event.LogPosition) event.ClusterID {
 	b.initialVoters.encode(&encoder)
 	start.Encode(&encoder)
 	digest := sha256.Sum256(encoder.Buffer)
-	return b.deriveClusterID([16]byte(digest[:]), start)
-}
-
-func (b *bootstrap) deriveClusterID(hash [16]byte, start event.LogPosition) event.ClusterID {
-	return cmp.Or(b.restoreSibling, b.restoredFrom).DeriveSuccessor(hash, start)
+	return event.NewClusterID([16]byte(digest[:]), start)
 }
 
 // HoldBootstrap keeps a new cluster from forming while isHeld. This voter can still join an established one.

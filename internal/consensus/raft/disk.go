@@ -48,6 +48,4 @@ type DiskImage struct {
 	IsIncarnationUnverified bool
 	// RestoredFrom, unless zero, is the cluster from whose archive this disk was built.
 	RestoredFrom event.ClusterID
-	// RestoreSibling, unless zero, was restored from the same log at a lower offset, which the new cluster's ID keeps.
-	RestoreSibling event.ClusterID
 }

@@ -114,7 +114,7 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 		following: following{leader: NoVoter, contactAt: now, rank: uint8(config.Self)},
 	}
 	r.nonce = r.drawNonce()
-	r.bootstrap.restoredFrom, r.bootstrap.restoreSibling = image.RestoredFrom, image.RestoreSibling
+	r.bootstrap.restoredFrom = image.RestoredFrom
 	r.provenance = provenance{stored: image.State.Vector, isSettled: !image.State.IsEstablished}
 	for id := range VoterID(config.VoterCount) {
 		if id != config.Self {

@@ -170,7 +170,7 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 	}
 	return raft.DiskImage{
 		State: s.state.current.hardState, Committed: recovery.Committed, Tail: recovery.Tail, Freshness: freshness, RestoredFrom: s.origin.source,
-		RestoreSibling: s.origin.sibling, IsIncarnationUnverified: s.isIncarnationUnverified(),
+		IsIncarnationUnverified: s.isIncarnationUnverified(),
 	}, err
 }
 

@@ -158,8 +158,8 @@ func TestKafkaConsumersDoNotContinueSilentlyAfterARestore(t *testing.T) {
 	cluster.appendFiller(3)
 
 	err := running.PollFetches(newWaitContext(t)).Err()
-	if loss, isLoss := errors.AsType[*kgo.ErrDataLoss](err); !isLoss || loss.ResetTo != 4 {
-		t.Errorf("the running consumer got the error %v, expected the loss of the events from offset 4", err)
+	if loss, isLoss := errors.AsType[*kgo.ErrDataLoss](err); !isLoss || loss.ResetTo != 0 {
+		t.Errorf("the running consumer got the error %v, expected the loss of the events from offset 0", err)
 	}
 	fromOldOffset := kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{event.WholeLogTopic: {0: kgo.NewOffset().At(5)}})
 	requireKafkaError(t, kafka.newFranzClient(fromOldOffset).PollFetches(newWaitContext(t)).Err(), kerr.PolicyViolation)

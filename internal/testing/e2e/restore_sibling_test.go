@@ -37,5 +37,5 @@ func TestReadersOfALaterClusterCannotContinueAfterAnOlderOneIsRestored(t *testin
 	startRestore(t, config, append(flags, "--cluster-id", firstID)...).waitForExit(0, "The log ends at offset 6")
 	// A reader of the second cluster stopped at offset 5, and has not seen first-4.
 	read := []string{"quorlog", "read", "--servers", startPlannedCluster(t, config).GetMember("follower-1").Address, "--from", "5"}
-	startProcess(t, read).waitForExit(1, "ends at offset 4")
+	startProcess(t, read).waitForExit(1, "this log was restored")
 }

@@ -105,10 +105,10 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 		}
 	}
 	read := []string{"quorlog", "read", "--servers", follower.Address, "--from", "6", "--limit", "1", "--format", "jsonl"}
-	startProcess(t, read).waitForExit(1, "ends at offset 4")
+	startProcess(t, read).waitForExit(1, "this log was restored")
 	startProcess(t, append(read, "--cluster-id", newID)).waitForExit(0, `"offset":6`)
 	for path, expected := range map[string]int{
-		"/v1/events?from=4": http.StatusOK, "/v1/events?from=6&cluster_id=" + newID: http.StatusOK,
+		"/v1/events?from=0": http.StatusOK, "/v1/events?from=1": http.StatusConflict, "/v1/events?from=6&cluster_id=" + newID: http.StatusOK,
 		"/v1/events?from=5": http.StatusConflict, "/v1/events?from=99": http.StatusConflict, "/v1/tail?from=6": http.StatusConflict,
 		"/v1/events/5?cluster_id=" + oldID: http.StatusConflict, "/v1/events?cluster_id=7": http.StatusBadRequest, "/v1/cursors/billing": http.StatusNotFound,
 	} {
@@ -120,7 +120,7 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 	setCursor := []string{"quorlog", "cursors", "set", "billing", "6", "--servers", follower.Address}
 	startProcess(t, setCursor).waitForExit(1, "--cluster-id="+newID)
 	startProcess(t, append(setCursor, "--cluster-id", newID)).waitForExit(0, "is at offset 6")
-	for lastEventID, expected := range map[string]int{"3": http.StatusOK, "4": http.StatusConflict} {
+	for lastEventID, expected := range map[string]int{"": http.StatusOK, "0": http.StatusConflict} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, follower.HTTPURL+"/v1/tail", nil)
 		requireNoError(t, err)
 		request.Header.Set("Last-Event-ID", lastEventID)

@@ -40,7 +40,7 @@ func TestReadersThatMissedTwoRestoresCannotContinue(t *testing.T) {
 		t.Errorf("Read returned %v and SaveCursor %v, expected ErrHistoryMismatch", readError, err)
 	}
 	for path, expected := range map[string]int{
-		"/v1/events?from=4": http.StatusOK, "/v1/events/4": http.StatusOK, "/v1/events/6?cluster_id=" + newID: http.StatusOK,
+		"/v1/events?from=0": http.StatusOK, "/v1/events/0": http.StatusOK, "/v1/events/1": http.StatusConflict, "/v1/events/6?cluster_id=" + newID: http.StatusOK,
 		"/v1/events?from=6": http.StatusConflict, "/v1/tail?from=6": http.StatusConflict,
 		"/v1/events/6": http.StatusConflict, "/v1/events/99?wait=1s": http.StatusConflict,
 	} {
@@ -50,9 +50,9 @@ func TestReadersThatMissedTwoRestoresCannotContinue(t *testing.T) {
 			t.Errorf("%s has status %d, expected %d", path, reply.StatusCode, expected)
 		}
 	}
-	checkKafkaRestoreOffset(t, follower.KafkaAddress, 4)
+	checkKafkaRestoreOffset(t, follower.KafkaAddress, 0)
 	read := []string{"quorlog", "read", "--servers", follower.Address, "--from", "6", "--limit", "1", "--key-prefix", "absent"}
-	startProcess(t, read).waitForExit(1, "ends at offset 4")
+	startProcess(t, read).waitForExit(1, "this log was restored")
 	startProcess(t, append(read, "--cluster-id", newID)).waitForExit(0, "")
 }
 

@@ -30,8 +30,8 @@ func uploadCluster(t *testing.T, store objectstore.Store, clusterID event.Cluste
 	return catalog
 }
 
-func deriveSuccessorID(hash byte, source event.ClusterID, log []event.Batch) event.ClusterID {
-	return source.DeriveSuccessor([16]byte{hash}, segmenttest.GetLogPosition(log))
+func deriveSuccessorID(hash byte, _ event.ClusterID, log []event.Batch) event.ClusterID {
+	return event.NewClusterID([16]byte{hash}, segmenttest.GetLogPosition(log))
 }
 
 func TestStoreWithoutTheSourcesClusterIsRefused(t *testing.T) {
@@ -95,23 +95,6 @@ func TestRestoredAncestorNeedsNoChoice(t *testing.T) {
 	uploadCluster(t, store, thirdID, "a", catalog, log[10:])
 	directory := writeVoterInState(t, "a", log, raft.HardState{ClusterID: thirdID, Term: 1})
 	requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{directory}}, log)
-}
-
-func TestRestoreOfAnOlderClusterKeepsTheRestoreOffsetOfALaterOne(t *testing.T) {
-	t.Parallel()
-	log, store := buildLog(10), newStore(t)
-	siblingID := deriveSuccessorID(2, testClusterID, log[:4])
-	uploadCluster(t, store, siblingID, "a", uploadLog(t, store, log[:4], 4), extendLog(log[:4], 2, 5, 99, "sibling")[4:])
-	unrelated := extendLog(nil, 1, 3, 3, "unrelated")
-	uploadCluster(t, store, deriveSuccessorID(3, event.ClusterID{}, unrelated[:1]), "x", archive.Catalog{}, unrelated)
-	_, directory, err := runRestore(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log)}, ClusterID: testClusterID})
-	segmenttest.RequireNoError(t, err)
-	opened, image, err := voterstore.Open(getVoterConfig(t, directory, "a"))
-	segmenttest.RequireNoError(t, err)
-	defer opened.Close()
-	if image.RestoredFrom != testClusterID || image.RestoreSibling != siblingID {
-		t.Errorf("RestoredFrom is %s and RestoreSibling %s, expected %s and %s", image.RestoredFrom, image.RestoreSibling, testClusterID, siblingID)
-	}
 }
 
 func TestOutputOfAKilledRestoreIsOnlyReplaced(t *testing.T) {

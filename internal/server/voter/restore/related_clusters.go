@@ -86,7 +86,7 @@ func (s *selection) sharesVoterName(listing archive.Listing) bool {
 // selectSibling returns the one of relatedIDs with the lowest restore offset, if a successor of source that starts at log position
 // would otherwise have a higher one. That cluster's readers have seen other events from that offset on.
 func selectSibling(source event.ClusterID, logPosition event.LogPosition, relatedIDs []event.ClusterID) (sibling event.ClusterID) {
-	lowestOffset, _ := source.DeriveSuccessor(source, logPosition).GetRestoreOffset()
+	lowestOffset, _ := event.NewClusterID(source, logPosition).GetRestoreOffset()
 	for _, clusterID := range relatedIDs {
 		if offset, isRestored := clusterID.GetRestoreOffset(); isRestored && offset < lowestOffset {
 			sibling, lowestOffset = clusterID, offset
