@@ -590,6 +590,7 @@ components:
         ready: {type: boolean}
         cluster_id: {type: string}
         allows_unpinned_reads: {type: boolean}
+        awaits_creation: {type: boolean}
         voters: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
         warnings: {type: array, items: {type: string}}
         accepted_attestation: {type: string}

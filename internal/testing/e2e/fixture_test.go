@@ -87,7 +87,7 @@ func requireGroupsToResume(t *testing.T, cluster kafkaCluster) {
 		if !strings.HasSuffix(cursor.Name, "-group") {
 			continue
 		}
-		consumer := cluster.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic), kgo.ConsumerGroup(cursor.Name))
+		consumer := cluster.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic), kgo.ConsumerGroup(cursor.Name), kgo.ClientID(cluster.GetClusterID()))
 		if offset := pollRecords(t, consumer, 1)[0].Offset; offset != int64(cursor.NextOffset) {
 			t.Errorf("group %s resumed at offset %d, expected %d", cursor.Name, offset, cursor.NextOffset)
 		}
