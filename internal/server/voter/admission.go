@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,66 +16,128 @@ import (
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
+// The frames that each side of transport.ChannelRaft sends first, in this order. frameMessage is 2.
+const (
+	// frameVoterSet is the slots' initial names joined by commas, a space, and the sender's advertised address.
+	frameVoterSet transport.Kind = 1
+	// frameProcess exists from wire.Version4 on:
+	//
+	//	process nonce u64 | slot u8 | invited slot u8, or 0xFF | assignmentTable
+	frameProcess transport.Kind = 5
+	// frameCommit is the sender's commit position. It and frameVerdict are omitted if the voter sets differ.
+	frameCommit transport.Kind = 3
+	// frameVerdict is empty unless the sender's log contradicts the receiver's position.
+	frameVerdict transport.Kind = 4
+)
+
+const (
+	// version3ReportBytes zeros follow the position in a frameCommit of wire.Version3, and state no recognized voter.
+	version3ReportBytes = 19
+	// version3UnreadableVerdict means that the peer could not read its archive, and will dial again.
+	version3UnreadableVerdict = "?"
+)
+
 var (
 	errVoterSetMismatch = errors.New("--voters differs")
 	errDiverged         = errors.New("it has committed other events under the same cluster ID, so one of the two data directories comes from a copy of the cluster")
-	// errHistoryUnknown has the effects of errDiverged, and ends when the archive is readable, this voter is trusted, or isMatchedByOtherVoters or isRecognizedInMajority holds.
-	errHistoryUnknown = fmt.Errorf("this voter cannot read the archived batch at that voter's commit position, and so must assume that %w", errDiverged)
-	// errPeerHistoryUnknown means that the peer has errHistoryUnknown. It affects only the status.
-	errPeerHistoryUnknown = errors.New("that voter cannot read the archived batch at this voter's commit position")
-	// errOwnerUndecided ends a connection after an empty verdict, so that no status reports a conflict.
-	errOwnerUndecided = errors.New("that voter is at a former address, and its name may still run at another")
 )
 
-// verdictHistoryUnknown is the payload of a frameVerdict that reports errHistoryUnknown, from wire.Version3 on.
-const verdictHistoryUnknown = "?"
+// peerProcess is what a voter process states about itself when a connection opens.
+type peerProcess struct {
+	service.Endpoint
+	// nonce is random, and 0 from wire.Version3.
+	nonce    uint64
+	voterSet string
+	// slot is raft.NoVoter unless the process has this voter's voterSet. Its connection then carries no message.
+	slot raft.VoterID
+	// invitedSlot, unless raft.NoVoter, is the slot that the process, as the leader, offers to this one.
+	invitedSlot raft.VoterID
+	table       assignmentTable
+	// dialedAddress is empty if the process dialed this voter.
+	dialedAddress string
+}
 
-// admitVoter is the exchange that precedes the Raft messages of a connection. It returns the peer's advertised address.
-func (m *mesh) admitVoter(conn *transport.Conn) (address string, err error) {
+// admitProcess is the exchange that precedes the Raft messages of a connection.
+func (m *mesh) admitProcess(conn *transport.Conn, invitedSlot raft.VoterID) (*peerProcess, error) {
 	conn.SetReceiveDeadline(time.Now().Add(dialTimeout))
 	defer conn.SetReceiveDeadline(time.Time{})
 	payload, err := exchangeFrames(conn, frameVoterSet, []byte(m.voterSet+" "+m.host.Config.AdvertiseAddress))
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	voterSet, address, _ := strings.Cut(string(payload), " ")
-	if voterSet != m.voterSet {
-		return "", fmt.Errorf("%w: it has the names %.400q, and this voter has %q", errVoterSetMismatch, voterSet, m.voterSet)
+	peer := &peerProcess{Endpoint: service.Endpoint{Name: conn.Peer().Name}, invitedSlot: raft.NoVoter}
+	peer.voterSet, peer.Address, _ = strings.Cut(string(payload), " ")
+	if peer.slot = raft.VoterID(slices.Index(m.initialNames, peer.Name)); conn.Version() >= wire.Version4 {
+		if err := m.exchangeProcesses(conn, peer, invitedSlot); err != nil {
+			return nil, err
+		}
 	}
-	if conn.Version() < wire.Version2 {
-		return address, nil
+	if err := m.adoptStatedSlots(peer); err != nil {
+		return nil, err
 	}
-	return address, m.compareHistories(conn, address)
-}
-
-// recordAdmission precedes the first Raft message on conn, whose peer advertises address.
-func (m *mesh) recordAdmission(id raft.VoterID, conn *transport.Conn, address string) {
-	m.updatePeerLane(id, laneControl, func(route *peerLane) {
-		route.statedAddress, route.firstStatedAddress = address, cmp.Or(route.firstStatedAddress, address)
-		m.detectRelocationLocked()
-		m.consensus.features.observeVoter(id, conn.Version())
-		m.consensus.node.Paths.SetChecked(id, conn.Version() >= wire.Version3)
-	})
+	if peer.voterSet != m.voterSet {
+		peer.slot = raft.NoVoter
+		return peer, nil
+	}
+	if err := m.compareHistories(conn); err != nil {
+		return nil, err
+	}
 	m.consensus.wallClocks.sendReading(conn)
+	return peer, nil
 }
 
-// getFirstPeerAddress returns what the named voter advertised when this voter first admitted it, or "".
-func (c *consensus) getFirstPeerAddress(name string) string {
+func (m *mesh) exchangeProcesses(conn *transport.Conn, peer *peerProcess, invitedSlot raft.VoterID) error {
+	var encoder wire.Encoder
+	encoder.PutUint64(m.nonce)
+	encoder.PutUint8(uint8(m.self))
+	encoder.PutUint8(uint8(invitedSlot))
+	assignmentTable{clusterID: m.host.Identity.ClusterID(), slots: m.consensus.listAssignments()}.encode(&encoder)
+	payload, err := exchangeFrames(conn, frameProcess, encoder.Buffer)
+	if err != nil {
+		return err
+	}
+	decoder := wire.NewDecoder(payload)
+	peer.nonce, peer.slot, peer.invitedSlot = decoder.ReadUint64(), raft.VoterID(decoder.ReadUint8()), raft.VoterID(decoder.ReadUint8())
+	peer.table = decodeAssignmentTable(decoder)
+	slotCount := strings.Count(peer.voterSet, ",") + 1
+	if len(peer.table.slots) != slotCount || uint(peer.slot) >= uint(slotCount) || peer.invitedSlot < raft.NoVoter || int(peer.invitedSlot) >= slotCount {
+		decoder.Failf("slot %d, invited slot %d or the %d assignments do not fit %d voters", peer.slot, peer.invitedSlot, len(peer.table.slots), slotCount)
+	}
+	return decoder.Finish()
+}
+
+// adoptStatedSlots tells an empty directory what its --voters cannot: the current addresses, and after a rename the order of the slots.
+// It returns errSlotChanged if this voter must restart in another slot.
+func (m *mesh) adoptStatedSlots(peer *peerProcess) error {
+	c := m.consensus
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.mesh.peers[slices.Index(c.names, name)][laneControl].firstStatedAddress
+	if !m.isEmpty || !c.replica.GetClusterID().IsZero() || peer.table.clusterID.IsZero() || len(peer.table.slots) != c.voterCount {
+		return nil
+	}
+	slot := peer.invitedSlot
+	if slot == raft.NoVoter {
+		slot = raft.VoterID(slices.Index(peer.table.slots.ListEndpoints(), m.getOwnEndpoint()))
+	}
+	if slot != raft.NoVoter && (slot != m.self || peer.voterSet != m.voterSet) {
+		m.statedPlacement = &slotPlacement{initialNames: strings.Split(peer.voterSet, ","), self: slot, table: peer.table, seeds: m.seeds, isEmpty: true}
+		m.restart(errSlotChanged)
+		return errSlotChanged
+	}
+	if peer.voterSet == m.voterSet {
+		m.table.merge(peer.table)
+		m.refreshRoutesLocked()
+	}
+	return nil
 }
 
-// compareHistories returns errDiverged if either side finds that the other's commit position is not in its log, or if isOriginalVoter holds.
-func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
-	isOriginal, isUndecided := m.isOriginalVoter(service.Endpoint{Name: conn.Peer().Name, Address: address})
+// compareHistories returns errDiverged if either side finds that the other's commit position is not in its log.
+// It skips a comparison that needs an unreadable archive.
+func (m *mesh) compareHistories(conn *transport.Conn) error {
 	own := m.consensus.getSummary().Commit
 	var encoder wire.Encoder
-	own.Encode(&encoder)
-	id := raft.VoterID(slices.Index(m.consensus.names, conn.Peer().Name))
-	ownReport, isTrusted := m.buildRecognitionReport(id)
-	if conn.Version() >= wire.Version3 {
-		ownReport.encode(&encoder)
+	if own.Encode(&encoder); conn.Version() < wire.Version4 {
+		encoder.PutRaw(make([]byte, version3ReportBytes))
 	}
 	payload, err := exchangeFrames(conn, frameCommit, encoder.Buffer)
 	if err != nil {
@@ -84,64 +145,18 @@ func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
 	}
 	decoder := wire.NewDecoder(payload)
 	peer := event.DecodeLogPosition(decoder)
-	var peerReport recognitionReport
-	if conn.Version() >= wire.Version3 {
-		peerReport = decodeRecognitionReport(decoder)
-	}
-	if err := decoder.Finish(); err != nil {
+	if err := decoder.Err(); err != nil {
 		return err
 	}
 	var verdict []byte
-	isArchiveUnreadable := false
-	if raft.HasDiverged(own, peer, func(index event.Index) (event.LogPosition, bool) {
-		logPosition, isFound := m.consensus.findCommittedLogPosition(index)
-		isArchiveUnreadable = !isFound && m.consensus.tieredLog.IsArchived(feedplan.AtIndex(index))
-		return logPosition, isFound
-	}) || isOriginal {
+	if raft.HasDiverged(own, peer, m.consensus.findCommittedLogPosition) {
 		verdict = []byte{1}
 	}
-	// The archive lacks the objects of a copy. A trusted voter's log is the cluster's, and a peer that
-	// is this far behind must be able to copy its checkpoint during an outage of the archive.
-	var matchedIndex event.Index
-	defer func() {
-		if id != raft.NoVoter {
-			m.matchedIndexes[id].Store(uint64(matchedIndex))
-			m.recognition.isRecognized[id].Store(ownReport.matchesReport(peerReport))
-			m.recognition.hasNoCommit[id].Store(peer.Index == 0)
-		}
-	}()
-	if isArchiveUnreadable && !isTrusted && !m.consensus.isVerified() &&
-		!m.isMatchedByOtherVoters(id, peer.Index) && !m.isRecognizedInMajority(id, peer.Index, ownReport, peerReport) {
-		if conn.Version() >= wire.Version3 {
-			_, _ = exchangeFrames(conn, frameVerdict, []byte(verdictHistoryUnknown)) // The connection ends in any case.
-		}
-		return errHistoryUnknown
-	}
 	payload, err = exchangeFrames(conn, frameVerdict, verdict)
-	if len(verdict) == 0 && string(payload) == verdictHistoryUnknown {
-		return errPeerHistoryUnknown
-	}
-	if len(verdict)+len(payload) > 0 {
+	if len(verdict) > 0 || len(payload) > 0 && string(payload) != version3UnreadableVerdict {
 		return errDiverged
 	}
-	if isUndecided {
-		return errOwnerUndecided
-	}
-	if err == nil && !isArchiveUnreadable {
-		matchedIndex = min(own.Index, peer.Index)
-	}
 	return err
-}
-
-// isMatchedByOtherVoters reports whether every voter except peer has this voter's log through index. That log could then
-// be a copy's only if all their directories were, and they would otherwise wait for peer until the archive is readable.
-func (m *mesh) isMatchedByOtherVoters(peer raft.VoterID, index event.Index) bool {
-	for i := range m.consensus.names {
-		if id := raft.VoterID(i); id != peer && id != m.consensus.self && event.Index(m.matchedIndexes[id].Load()) < index {
-			return false
-		}
-	}
-	return len(m.consensus.names) > 2
 }
 
 func exchangeFrames(conn *transport.Conn, kind transport.Kind, payload []byte) ([]byte, error) {
@@ -191,25 +206,4 @@ func (c *consensus) findCommittedLogPosition(index event.Index) (event.LogPositi
 	case <-ctx.Done():
 	}
 	return event.LogPosition{}, false
-}
-
-// describeMismatch returns the warning about the voter name, whose peerLane has mismatch.
-func describeMismatch(name string, mismatch error) string {
-	const advice = "They connect once that batch is readable, so make the archive available or put its lost objects back. " +
-		"Until then nothing shows whether one voter is only lagging, or the other's data directory comes from a copy of the cluster. Empty a directory only if you know that it is a copy's. " +
-		"If you know that none comes from a copy or an image, `quorlog recover --attest-not-restored` also ends the wait"
-	switch {
-	case errors.Is(mismatch, errHistoryUnknown):
-		return fmt.Sprintf("this voter cannot read the archived batch at the commit position of %s, and so cannot compare their logs. %s", name, advice)
-	case errors.Is(mismatch, errPeerHistoryUnknown):
-		return fmt.Sprintf("%s cannot read the archived batch at this voter's commit position, and so cannot compare their logs. %s", name, advice)
-	}
-	return fmt.Sprintf("%s is not part of this cluster (%v); check its flags and data directory", name, mismatch)
-}
-
-// isWaitingForArchiveLocked reports whether voter id was running when it was last compared with this one, and an unreadable archive keeps them from recovering.
-func (m *mesh) isWaitingForArchiveLocked(id raft.VoterID) bool {
-	mismatch := m.peers[id][laneControl].mismatch
-	return errors.Is(mismatch, errHistoryUnknown) || errors.Is(mismatch, errPeerHistoryUnknown) || m.matchedIndexes[id].Load() > 0 &&
-		slices.ContainsFunc(m.peers[:], func(lanes [laneCount]peerLane) bool { return errors.Is(lanes[laneControl].mismatch, errHistoryUnknown) })
 }

@@ -4,155 +4,174 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
-	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
-func (m *mesh) maintainOutbound(ctx context.Context, id raft.VoterID, lane lane) {
+var (
+	errOtherProcess = errors.New("the process has another name or address than the slot")
+	// errUnlisted accompanies errVoterSetMismatch in an empty process whose peer is in a cluster.
+	errUnlisted = errors.New("the cluster has no slot with this process's name and address")
+)
+
+type dialedConn struct {
+	conn *transport.Conn
+	peer *peerProcess
+}
+
+func (m *mesh) maintainOutbound(ctx context.Context, slot raft.VoterID, lane lane) {
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, minDialInterval) {
-		if m.isRetired() {
-			continue
-		}
-		if dialed, ok := m.dialUntilConnected(ctx, id, lane); ok {
-			m.useOutbound(ctx, id, lane, dialed)
+		if dialed, ok := m.dialUntilConnected(ctx, slot, lane); ok {
+			m.useOutbound(ctx, slot, lane, dialed)
 		}
 	}
 }
 
-type dialedConn struct {
-	conn    *transport.Conn
-	address string
-}
-
-// useOutbound returns when the connection fails, or when the voter turns out to be elsewhere.
-func (m *mesh) useOutbound(ctx context.Context, id raft.VoterID, lane lane, dialed dialedConn) {
+// useOutbound returns when the connection fails, or when refreshRoutesLocked ends it.
+func (m *mesh) useOutbound(ctx context.Context, slot raft.VoterID, lane lane, dialed dialedConn) {
 	c := m.consensus
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer dialed.conn.Abort()
-	m.updatePeerLane(id, lane, func(route *peerLane) { route.outbound, route.mismatch = dialed.conn, nil })
-	defer m.updatePeerLane(id, lane, func(route *peerLane) { route.outbound = nil })
-	go func() {
-		defer dialed.conn.Abort()
-		initialAddress := m.getIncarnationAddress(id)
-		var reportedVoters []service.Endpoint
-		for start := time.Now(); notify.Sleep(ctx, 4*minDialInterval); {
-			if lane == laneControl {
-				reportedVoters = m.reportConnectedVoters(dialed.conn, reportedVoters)
-			}
-			address := m.getIncarnationAddress(id)
-			hasMoved := initialAddress != "" && address != initialAddress
-			if address != "" && address != dialed.address && (hasMoved || time.Since(start) > fallbackLifetime) {
-				return
-			}
-		}
-	}()
+	context.AfterFunc(ctx, dialed.conn.Abort)
+	// An empty process with other names stays connected, so that the cluster lists it as a learner.
+	if dialed.peer.slot == raft.NoVoter {
+		_ = m.receiveMessages(dialed.conn, dialed.peer)
+		return
+	}
+	if !m.attachOutbound(slot, lane, dialed) {
+		return
+	}
+	defer m.updatePeerLane(slot, lane, func(route *peerLane) { route.outbound = nil })
 	if lane == lanePathCheck {
 		go sendPathChecks(ctx, dialed.conn)
+	} else if lane == laneControl {
+		m.host.Uplink.RefreshVoters()
 	}
-	err := m.receiveMessages(dialed.conn, id)
+	err := m.receiveMessages(dialed.conn, dialed.peer)
 	if lane == laneControl && ctx.Err() == nil {
-		c.logger.Info("connection to a voter ended", "voter", c.names[id], "error", err)
+		c.logger.Info("connection to a voter ended", "voter", dialed.peer.Name, "error", err)
 	}
 }
 
-func (m *mesh) updatePeerLane(id raft.VoterID, lane lane, update func(*peerLane)) {
-	m.consensus.mutex.Lock()
-	defer m.consensus.mutex.Unlock()
-	update(&m.peers[id][lane])
-}
-
-func (m *mesh) getIncarnationAddress(id raft.VoterID) string {
-	m.consensus.mutex.Lock()
-	defer m.consensus.mutex.Unlock()
-	return m.getConfirmedAddressLocked(id)
-}
-
-// getConfirmedAddressLocked returns the address of the voter's incarnation. It returns "" for an
-// inherited address, unless --voters has it too or that voter has stated it on a connection.
-func (m *mesh) getConfirmedAddressLocked(id raft.VoterID) string {
-	address := m.consensus.replica.GetAddress(id)
-	if address != m.inherited[id].Address || address == m.peers[id][laneControl].statedAddress ||
-		slices.Contains(m.host.Config.Voters, service.Endpoint{Name: m.consensus.names[id], Address: address}) {
-		return address
+// attachOutbound keeps the process of the control lane while that is connected, because a host name may lead to two.
+func (m *mesh) attachOutbound(slot raft.VoterID, lane lane, dialed dialedConn) (isAttached bool) {
+	c := m.consensus
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if m.peers[slot][laneControl].outbound != nil && m.reached[slot].nonce != dialed.peer.nonce {
+		return false
 	}
-	return ""
+	route := &m.peers[slot][lane]
+	route.outbound, route.process, route.attachedAt, route.mismatch = dialed.conn, dialed.peer, time.Now(), nil
+	m.reached[slot] = *dialed.peer
+	c.features.observeVoter(slot, dialed.conn.Version())
+	c.node.Paths.SetChecked(slot, true)
+	m.refreshRoutesLocked()
+	return true
 }
 
-func (m *mesh) listAddresses(id raft.VoterID) []string {
+// isSilent gives a new connection time for its first message.
+func (l *peerLane) isSilent(isHeard bool) bool { return !isHeard && time.Since(l.attachedAt) > raft.PauseTimeout }
+
+func (m *mesh) updatePeerLane(slot raft.VoterID, lane lane, update func(*peerLane)) {
 	m.consensus.mutex.Lock()
 	defer m.consensus.mutex.Unlock()
-	return m.listAddressesLocked(id)
+	update(&m.peers[slot][lane])
 }
 
-func (m *mesh) dialUntilConnected(ctx context.Context, id raft.VoterID, lane lane) (dialedConn, bool) {
+func (m *mesh) listAddresses(slot raft.VoterID) []string {
+	m.consensus.mutex.Lock()
+	defer m.consensus.mutex.Unlock()
+	return m.listAddressesLocked(slot)
+}
+
+func (m *mesh) dialUntilConnected(ctx context.Context, slot raft.VoterID, lane lane) (dialedConn, bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connected := make(chan dialedConn)
+	dialOnce := func(address string) {
+		dialed, err := m.dialSlot(ctx, slot, address)
+		isMismatch := errors.Is(err, errVoterSetMismatch) || errors.Is(err, errDiverged) || errors.Is(err, transport.ErrClusterMismatch)
+		m.updatePeerLane(slot, lane, func(route *peerLane) {
+			// ctx has ended if another attempt has connected, and no later attempt would clear err.
+			if ctx.Err() == nil && isMismatch {
+				route.mismatch, route.mismatchAt = err, time.Now()
+			}
+		})
+		if dialed.conn != nil {
+			select {
+			case connected <- dialed:
+			case <-ctx.Done():
+				dialed.conn.Close()
+			}
+		}
+	}
 	for attempt, start := 0, time.Now(); ; attempt++ {
-		addresses := m.listAddresses(id)
-		go func(address string) {
-			conn, err := m.dialVoter(ctx, id, address)
-			if err == nil || errors.Is(err, errVoterSetMismatch) || errors.Is(err, errDiverged) || errors.Is(err, transport.ErrClusterMismatch) {
-				m.updatePeerLane(id, lane, func(route *peerLane) {
-					// ctx has ended if another attempt has connected, and no later attempt would clear err.
-					if ctx.Err() == nil {
-						route.mismatch, route.mismatchAt = err, time.Now()
-					}
-				})
-			} else if ctx.Err() == nil {
-				// errPeerHistoryUnknown replaces no other mismatch, and lasts only while that voter answers.
-				m.updatePeerLane(id, lane, func(route *peerLane) {
-					if errors.Is(route.mismatch, errPeerHistoryUnknown) {
-						route.mismatch = nil
-					}
-					if route.mismatch == nil && ctx.Err() == nil && errors.Is(err, errPeerHistoryUnknown) {
-						route.mismatch = err
-					}
-				})
-			}
-			if err == nil {
-				select {
-				case connected <- dialedConn{conn: conn, address: address}:
-				case <-ctx.Done():
-					conn.Close()
-				}
-			}
-		}(addresses[attempt%len(addresses)])
+		if addresses := m.listAddresses(slot); len(addresses) > 0 {
+			go dialOnce(addresses[attempt%len(addresses)])
+		}
 		select {
 		case dialed := <-connected:
 			return dialed, true
 		case <-ctx.Done():
 			return dialedConn{}, false
-		case <-m.peers[id][lane].redial:
+		case <-m.peers[slot][lane].redial:
+			// A process that this voter refuses would otherwise trigger dials without a pause, and get them in turn.
+			notify.Sleep(ctx, min(time.Since(start)/40, minDialInterval))
 		case <-time.After(min(max(time.Since(start)/40, minDialInterval), maxDialInterval)):
 		}
 	}
 }
 
-func (m *mesh) dialVoter(ctx context.Context, id raft.VoterID, address string) (*transport.Conn, error) {
+// dialSlot returns a connection together with errVoterSetMismatch if this process may be a learner with a new name.
+func (m *mesh) dialSlot(ctx context.Context, slot raft.VoterID, address string) (dialedConn, error) {
+	dialed, err := m.dialProcess(ctx, address, raft.NoVoter)
+	if err != nil {
+		return dialedConn{}, err
+	}
+	peer := dialed.peer
+	m.consensus.mutex.Lock()
+	isSlotProcess := m.isSlotProcessLocked(slot, peer)
+	m.consensus.mutex.Unlock()
+	switch {
+	case isSlotProcess:
+		return dialed, nil
+	case peer.voterSet != m.voterSet:
+		err = fmt.Errorf("%w: it has the names %.400q, and this voter has %q", errVoterSetMismatch, peer.voterSet, m.voterSet)
+		if m.isEmpty && m.host.Identity.ClusterID().IsZero() && !peer.table.clusterID.IsZero() {
+			return dialed, fmt.Errorf("%w: %w", errUnlisted, err)
+		}
+	case peer.slot != slot:
+		err = fmt.Errorf("%w: the member at %s is %q", errVoterSetMismatch, address, peer.Name)
+	default:
+		err = errOtherProcess
+	}
+	dialed.conn.Close()
+	return dialedConn{}, err
+}
+
+// dialProcess returns a connection to whichever voter process runs at address.
+func (m *mesh) dialProcess(ctx context.Context, address string, invitedSlot raft.VoterID) (dialedConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := m.host.Dialer.Dial(ctx, address, transport.ChannelRaft)
 	if err != nil {
-		return nil, err
+		return dialedConn{}, err
 	}
-	if name := conn.Peer().Name; name != m.consensus.names[id] {
-		err = fmt.Errorf("%w: the member at %s is %q", errVoterSetMismatch, address, name)
-	} else if address, err = m.admitVoter(conn); err == nil {
-		m.recordAdmission(id, conn, address)
+	peer, err := m.admitProcess(conn, invitedSlot)
+	if err == nil {
+		peer.dialedAddress = address
 		err = transport.SetSocketOption(conn.SyscallConn(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	}
 	if err != nil {
 		conn.Close()
-		return nil, err
+		return dialedConn{}, err
 	}
-	return conn, nil
+	return dialedConn{conn: conn, peer: peer}, nil
 }

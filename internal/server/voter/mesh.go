@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -18,17 +18,12 @@ import (
 	"github.com/quorlog/quorlog/internal/server/member"
 )
 
-// The frames of transport.ChannelRaft.
+// The frames of transport.ChannelRaft after those of admitProcess.
 const (
-	// frameVoterSet is each side's first frame: the sorted voter names joined by commas, a space,
-	// and the sender's advertised address. Messages name voters by their index in that list, so both sides must have the same one.
-	frameVoterSet transport.Kind = iota + 1
 	// frameMessage is a raft.Message followed by its batches.
-	frameMessage
-	// frameCommit follows frameVoterSet from wire.Version2 on, and is the sender's commit position. From wire.Version3 on, a recognitionReport follows that.
-	frameCommit
-	// frameVerdict follows frameCommit. It is empty unless the sender's log contradicts the receiver's position, or it is verdictHistoryUnknown.
-	frameVerdict
+	frameMessage transport.Kind = 2
+	// frameVersion3Voters lists the voters that are connected to a peer of wire.Version3. It is ignored.
+	frameVersion3Voters transport.Kind = 24
 )
 
 // lane separates batches from heartbeats and votes, which must not queue behind them.
@@ -45,20 +40,25 @@ const (
 // mesh holds the connections to the other voters. The consensus mutex guards its mutable fields.
 // A message that has no connection is dropped; the protocol repeats what matters.
 type mesh struct {
+	// Only the table of slotPlacement is mutable.
+	slotPlacement
 	host      *member.Host
 	consensus *consensus
-	voterSet  string
-	// inherited has the incarnations of a data directory that was last used at another address. It may
-	// be a copy, whose voters must not contact the original's.
-	inherited raft.Vector
-	// relocation detects that the other voters have new addresses too.
-	relocation relocation
-	peers      [raft.MaxVoters][laneCount]peerLane
-	// inboundPeers has the open connections that other voters have dialed.
-	inboundPeers map[*transport.Conn]*inboundPeer
-	// matchedIndexes has the index through which the latest comparison found each voter's log equal to this voter's, or 0.
-	matchedIndexes [raft.MaxVoters]atomic.Uint64
-	recognition    recognition
+	// voterSet is initialNames joined by commas.
+	voterSet string
+	// nonce identifies this process on all its connections. It is not 0.
+	nonce uint64
+	// restart stops the voter. After errSlotChanged, Run starts it with statedPlacement.
+	restart         func(error)
+	statedPlacement *slotPlacement
+
+	peers [raft.MaxVoters][laneCount]peerLane
+	// reached has the process that a dial of each slot's address reached last.
+	reached [raft.MaxVoters]peerProcess
+	// inboundPeers has the open connections that other processes have dialed.
+	inboundPeers map[*transport.Conn]*peerProcess
+	// invitationConns carry the leader's invitations to each slot.
+	invitationConns [raft.MaxVoters]*transport.Conn
 
 	// requestConn carried the message that the replica processed last.
 	requestConn *transport.Conn
@@ -66,45 +66,43 @@ type mesh struct {
 	parts       [][]byte
 }
 
-// peerLane is one lane to one voter.
+// peerLane is one lane to one slot.
 type peerLane struct {
 	redial notify.Signal
 
-	outbound *transport.Conn
+	// outbound has led to process since attachedAt.
+	outbound   *transport.Conn
+	process    *peerProcess
+	attachedAt time.Time
 	// inbound is the connection on which that voter last sent as the leader. Replies use it, so
 	// that they carry TCP's acknowledgements and follow the leader's redials.
 	inbound *transport.Conn
-	// statedAddress is from the latest connection.
-	statedAddress string
-	// firstStatedAddress is from the first connection.
-	firstStatedAddress string
-	// mismatch is why that voter cannot be part of this cluster, or nil.
+	// mismatch is why the process at the slot's address cannot be part of this cluster, or nil.
 	mismatch error
 	// mismatchAt is when a handshake last showed mismatch, which stays after that voter has stopped.
 	mismatchAt time.Time
 }
 
-func newMesh(host *member.Host, c *consensus, image raft.DiskImage) *mesh {
-	m := &mesh{host: host, consensus: c, voterSet: strings.Join(c.names, ","), inboundPeers: map[*transport.Conn]*inboundPeer{}}
-	m.loadRelocation(image)
-	m.recognition.vector = image.State.Vector
-	if stored := image.State.Vector; stored[c.self].Address != host.Config.AdvertiseAddress {
-		m.inherited = stored
+func newMesh(host *member.Host, c *consensus, placement slotPlacement) *mesh {
+	m := &mesh{
+		slotPlacement: placement, host: host, consensus: c, voterSet: strings.Join(placement.initialNames, ","), nonce: rand.Uint64() | 1,
+		inboundPeers: map[*transport.Conn]*peerProcess{},
 	}
 	for id := range m.peers {
 		for lane := range laneCount {
 			m.peers[id][lane].redial = notify.NewSignal()
 		}
 	}
+	m.publishAssignmentsLocked()
 	return m
 }
 
 func (m *mesh) run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	for id := range raft.VoterID(len(m.consensus.names)) {
+	for id := range raft.VoterID(m.consensus.voterCount) {
 		for lane := range laneCount {
-			if id != m.consensus.self {
+			if id != m.self {
 				group.Go(func() { m.maintainOutbound(ctx, id, lane) })
 			}
 		}
@@ -125,9 +123,6 @@ func (m *mesh) queueMessages(conns []*transport.Conn, effects *raft.Effects) []*
 	}
 	for i := range effects.Messages {
 		message := &effects.Messages[i]
-		if message.From == m.consensus.self {
-			m.recognition.recordOwnMessageLocked(message)
-		}
 		route := m.getPeerLane(message.To, message.Kind)
 		conn := route.outbound
 		isReplyToLeader := message.Kind == raft.KindAppendReply || message.Kind == raft.KindAppendRejection || message.Kind == raft.KindHeartbeatReply
@@ -136,15 +131,18 @@ func (m *mesh) queueMessages(conns []*transport.Conn, effects *raft.Effects) []*
 		}
 		conns = m.queueMessage(conns, conn, message)
 	}
+	for i := range effects.Invitations {
+		conns = m.queueMessage(conns, m.invitationConns[effects.Invitations[i].To], &effects.Invitations[i])
+	}
 	return conns
 }
 
 func (m *mesh) queueMessage(conns []*transport.Conn, conn *transport.Conn, message *raft.Message) []*transport.Conn {
-	if conn == nil || message.Kind.IsForwarding() && conn.Version() < wire.Version2 {
+	if conn == nil || message.Kind.GetMinVersion() > conn.Version() {
 		return conns
 	}
 	m.encoder.Buffer = m.encoder.Buffer[:0]
-	message.Encode(&m.encoder)
+	message.Encode(&m.encoder, conn.Version())
 	m.parts = append(m.parts[:0], m.encoder.Buffer)
 	if !transport.IsCopied(m.encoder.Buffer) {
 		m.encoder.Buffer = nil
@@ -159,78 +157,86 @@ func (m *mesh) queueMessage(conns []*transport.Conn, conn *transport.Conn, messa
 	return append(conns, conn)
 }
 
-// serveConn is the handler of transport.ChannelRaft.
+// serveConn is the handler of transport.ChannelRaft. The dialing side reports errors, and redials.
 func (m *mesh) serveConn(conn *transport.Conn) {
-	if m.isRetired() {
+	c := m.consensus
+	peer, err := m.admitProcess(conn, raft.NoVoter)
+	if err != nil {
 		return
 	}
-	// The dialing side reports errors, and redials. It gets the voter set even if its name is not in it.
-	address, err := m.admitVoter(conn)
-	id := raft.VoterID(slices.Index(m.consensus.names, conn.Peer().Name))
-	if err != nil || id == raft.NoVoter {
-		return
-	}
-	defer m.addInboundPeer(conn, address)()
-	for lane := range laneCount {
-		m.peers[id][lane].redial.Notify()
-	}
-	m.recordAdmission(id, conn, address)
-	_ = m.receiveMessages(conn, id)
+	c.mutex.Lock()
+	m.inboundPeers[conn] = peer
+	m.requestRedial(peer.slot)
+	c.mutex.Unlock()
+	m.host.Uplink.RefreshVoters()
+	_ = m.receiveMessages(conn, peer)
+	c.mutex.Lock()
+	delete(m.inboundPeers, conn)
+	c.mutex.Unlock()
 }
 
-// isRetired is true for a process that keeps no connection, so that the others reach the owner of its name.
-func (m *mesh) isRetired() bool { return m.consensus.getSummary().Phase == raft.PhaseRetired }
+// requestRedial ends the delay between two dials of slot, which may be raft.NoVoter.
+func (m *mesh) requestRedial(slot raft.VoterID) {
+	for lane := laneControl; slot != raft.NoVoter && lane < laneCount; lane++ {
+		m.peers[slot][lane].redial.Notify()
+	}
+}
 
 // hasDivergedPeerLocked reports whether the last attempt to connect to some voter found another history.
 func (m *mesh) hasDivergedPeerLocked() bool {
 	return slices.ContainsFunc(m.peers[:], func(lanes [laneCount]peerLane) bool { return errors.Is(lanes[laneControl].mismatch, errDiverged) })
 }
 
-// receiveMessages receives from voter id until the connection fails.
-func (m *mesh) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
+// receiveMessages receives from peer until the connection fails.
+func (m *mesh) receiveMessages(conn *transport.Conn, peer *peerProcess) error {
+	c := m.consensus
 	var nonce raft.Nonce
-	defer m.consensus.applyInput(func(now clock.Instant) { m.consensus.node.ReportDisconnect(now, id, nonce) })
+	defer c.applyInput(func(now clock.Instant) {
+		if nonce != 0 {
+			c.node.ReportDisconnect(now, peer.slot, nonce)
+		}
+	})
 	for {
 		frame, err := conn.Receive()
 		if err != nil {
 			return err
 		}
-		if frame.Kind == frameWallTime {
-			if err := m.consensus.wallClocks.receiveReading(id, frame.Payload); err != nil {
+		if frame.Kind != frameMessage || peer.slot == raft.NoVoter {
+			if err := m.receiveAuxiliaryFrame(conn, peer, frame); err != nil {
 				return err
 			}
 			continue
 		}
-		if frame.Kind == frameProbe {
-			if err := m.consensus.receiveProbe(id, frame.Payload); err != nil {
-				return err
-			}
-			continue
-		}
-		if frame.Kind == framePathCheck || frame.Kind == framePathCheckReply {
-			if err := m.consensus.receivePathCheck(conn, id, frame.Kind); err != nil {
-				return err
-			}
-			continue
-		}
-		if frame.Kind == frameConnectedVoters {
-			if err := m.receiveConnectedVoters(conn, frame.Payload); err != nil {
-				return err
-			}
-			continue
-		}
-		message, err := raft.DecodeMessage(frame.Payload)
+		message, err := raft.DecodeMessage(frame.Payload, conn.Version())
 		if err != nil {
 			return err
 		}
-		if frame.Kind != frameMessage || message.GetLastHop() != id {
-			return fmt.Errorf("unexpected frame of kind %d from voter %d", frame.Kind, message.From)
+		if message.GetLastHop() != peer.slot {
+			return fmt.Errorf("the process of slot %d sent a message of slot %d", peer.slot, message.GetLastHop())
 		}
-		if message.From == id {
+		if c.handleMessage(conn, peer, &message) && message.From == peer.slot {
 			nonce = message.Nonce
 		}
-		if m.consensus.handleMessage(conn, &message); message.Kind == raft.KindKeepalive && m.isRetired() {
-			return errors.New("this voter has retired")
-		}
 	}
+}
+
+// receiveAuxiliaryFrame takes measurements only from the process that this voter accepts for the slot.
+func (m *mesh) receiveAuxiliaryFrame(conn *transport.Conn, peer *peerProcess, frame transport.Frame) error {
+	c := m.consensus
+	c.mutex.Lock()
+	isAccepted := m.isAcceptedLocked(peer)
+	c.mutex.Unlock()
+	switch {
+	case !isAccepted && frame.Kind == framePathCheck:
+		return conn.Send(framePathCheckReply)
+	case !isAccepted || frame.Kind == frameVersion3Voters:
+		return nil
+	case frame.Kind == frameWallTime:
+		return c.wallClocks.receiveReading(peer.slot, frame.Payload)
+	case frame.Kind == frameProbe:
+		return c.receiveProbe(peer.slot, frame.Payload)
+	case frame.Kind == framePathCheck || frame.Kind == framePathCheckReply:
+		return c.receivePathCheck(conn, peer.slot, frame.Kind)
+	}
+	return fmt.Errorf("unexpected frame of kind %d from %s", frame.Kind, peer.Name)
 }

@@ -1,0 +1,121 @@
+package voter
+
+import (
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+)
+
+// A voter accepts a process for a slot only after a dial of the slot's address has reached that process. A second process with
+// the slot's name, a copy of the cluster at other addresses, and whatever runs at a stale IP address therefore count for nothing.
+
+func (m *mesh) getOwnEndpoint() service.Endpoint {
+	return service.Endpoint{Name: m.host.Config.Name, Address: m.host.Config.AdvertiseAddress}
+}
+
+// isFormingLocked reports whether the slots have no addresses, because the cluster does not exist or this directory has not joined it.
+func (m *mesh) isFormingLocked() bool { return m.consensus.replica.GetSummary().Phase == raft.PhaseBootstrapping }
+
+// getSlotAddressLocked returns "" while the slot's address is unknown.
+func (m *mesh) getSlotAddressLocked(slot raft.VoterID) string {
+	if m.isFormingLocked() {
+		return ""
+	}
+	return m.consensus.replica.GetAddress(slot)
+}
+
+// listAddressesLocked returns where to dial slot. Without its address, those are the one that peers have stated and that in --voters.
+func (m *mesh) listAddressesLocked(slot raft.VoterID) []string {
+	if address := m.getSlotAddressLocked(slot); address != "" {
+		return []string{address}
+	}
+	addresses := m.listSeedAddresses(slot)
+	if stated := m.table.slots[slot].Address; m.isEmpty && stated != "" && !slices.Contains(addresses, stated) {
+		return slices.Insert(addresses, 0, stated)
+	}
+	return addresses
+}
+
+// getAssignedNameLocked returns "" unless this voter has the record of the slot's current generation.
+func (m *mesh) getAssignedNameLocked(slot raft.VoterID) string {
+	record := &m.table.slots[slot]
+	if record.Version == 0 || m.isFormingLocked() || record.Generation != uint32(m.consensus.replica.GetSlotState(slot).Generation) {
+		return ""
+	}
+	return record.Name
+}
+
+// isSlotProcessLocked reports whether peer has the address and name of slot, as far as this voter knows them.
+func (m *mesh) isSlotProcessLocked(slot raft.VoterID, peer *peerProcess) bool {
+	address := m.getSlotAddressLocked(slot)
+	if peer.slot != slot || address != peer.Address && (address != "" || !slices.Contains(m.listAddressesLocked(slot), peer.dialedAddress)) {
+		return false
+	}
+	name := m.getAssignedNameLocked(slot)
+	return name == "" || name == peer.Name
+}
+
+// isAcceptedLocked reports whether the messages of peer count for its slot. A process of wire.Version3 states no nonce,
+// so its name must suffice.
+func (m *mesh) isAcceptedLocked(peer *peerProcess) bool {
+	if peer.slot == raft.NoVoter || peer.slot == m.self {
+		return false
+	}
+	reached := &m.reached[peer.slot]
+	return peer.nonce == 0 || peer.nonce == reached.nonce && m.isSlotProcessLocked(peer.slot, reached)
+}
+
+// refreshRoutesLocked follows each tick. It ends the outbound connections to processes that have lost their slots.
+func (m *mesh) refreshRoutesLocked() {
+	m.publishAssignmentsLocked()
+	for slot := range raft.VoterID(m.consensus.voterCount) {
+		for lane := range laneCount {
+			route := &m.peers[slot][lane]
+			if route.outbound != nil && (route.process.nonce != m.reached[slot].nonce || !m.isSlotProcessLocked(slot, route.process)) {
+				route.outbound.Abort()
+				route.outbound, route.inbound = nil, nil
+			}
+		}
+	}
+	// The kernel of a hung process keeps its connections open, also after its host name has moved to another.
+	for _, peer := range m.inboundPeers {
+		if peer.slot == raft.NoVoter || peer.nonce == m.reached[peer.slot].nonce || peer.Address != m.getSlotAddressLocked(peer.slot) {
+			continue
+		}
+		if route := &m.peers[peer.slot][laneControl]; route.outbound != nil && route.isSilent(m.consensus.replica.IsHeard(peer.slot)) {
+			route.outbound.Abort()
+		}
+	}
+}
+
+// findVoterProcess implements member.Config.FindVoterProcess. A voter forwards its clients' requests only to a process that accepts
+// it in turn. One that has stale IP addresses could otherwise reach the leader of a clone, which dials another process for this slot.
+func (m *mesh) findVoterProcess(name string) (nonce uint64, isFound bool) {
+	m.consensus.mutex.Lock()
+	defer m.consensus.mutex.Unlock()
+	if name == m.host.Config.Name {
+		return m.nonce, !m.consensus.node.Summary.IsInert
+	}
+	for _, peer := range m.inboundPeers {
+		if peer.Name == name && m.isAcceptedLocked(peer) && m.peers[peer.slot][laneControl].outbound != nil {
+			return peer.nonce, true
+		}
+	}
+	return 0, false
+}
+
+// listLearnersLocked returns the connected processes that need `quorlog voters assign` to become voters.
+func (m *mesh) listLearnersLocked() (learners []service.Endpoint) {
+	if m.isFormingLocked() || m.consensus.node.Summary.IsInert {
+		return nil
+	}
+	voters := m.consensus.listAssignments().ListEndpoints()
+	for _, peer := range m.inboundPeers {
+		if !slices.Contains(voters, peer.Endpoint) {
+			learners = append(learners, peer.Endpoint)
+		}
+	}
+	slices.SortFunc(learners, service.Endpoint.Compare)
+	return slices.Compact(learners)
+}
