@@ -71,7 +71,8 @@ func (r *Replica) admitCluster(message *Message) bool {
 		return isInitialVoter
 	}
 	r.recordEstablishedPeer(message)
-	if !isInitialVoter && !r.mayJoin(message.ClusterID) {
+	isInvited := message.Kind == KindInvitation && message.Flags.Has(FlagLagging) && !r.isForeignTo(message.ClusterID)
+	if !isInitialVoter && !isInvited && !r.mayJoin(message.ClusterID) {
 		return false
 	}
 	r.state.IsEstablished = true

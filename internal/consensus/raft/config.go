@@ -1,6 +1,10 @@
 package raft
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+)
 
 // Limits bound a voter's memory and the leader's traffic, in bytes.
 type Limits struct {
@@ -22,13 +26,14 @@ type Config struct {
 	Self VoterID
 	// VoterCount is 1, 3 or 5.
 	VoterCount int
-	// Address is where this process listens.
-	Address string
-	Limits  Limits
+	// Address is what this process advertises, and DirectoryID identifies its data directory. An Assignment names both.
+	Address     string
+	DirectoryID service.DirectoryID
+	Limits      Limits
 	// Random supplies nonces and jitter. It must be seeded differently in every process.
 	Random *rand.Rand
-	// Attestations is from the Replica that this one succeeds in the same process, on the same directory.
-	Attestations Attestations
+	// IsAttested is from the Replica that this one succeeds in the same process, on the same directory.
+	IsAttested bool
 	// IsPathBlocked, unless nil, reports whether the path to a voter cannot carry appends. It affects only who leads.
 	IsPathBlocked func(VoterID) bool
 	// IsOutboundBlocked is IsPathBlocked for only the direction from this voter. IsPathBlocked requires it.

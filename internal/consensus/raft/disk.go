@@ -43,9 +43,6 @@ type DiskImage struct {
 	// Tail is every stored batch after Committed. It is durable.
 	Tail      []event.Batch
 	Freshness Freshness
-	// IsIncarnationUnverified is true unless the disk records that this voter was verified under its incarnation in State.
-	// v0.1.0 and v0.2.0 write no such record.
-	IsIncarnationUnverified bool
 	// RestoredFrom, unless zero, is the cluster from whose archive this disk was built.
 	RestoredFrom event.ClusterID
 	// RestoreSibling, unless zero, was restored from the same log at a lower offset, which the new cluster's ID keeps.

@@ -37,7 +37,7 @@ func (r *Replica) issueWrite(write DiskWrite) barrier {
 
 // persistState returns a barrier that covers the current state and every accepted batch.
 func (r *Replica) persistState() barrier {
-	return r.issueWrite(DiskWrite{State: new(r.getDurableState())})
+	return r.issueWrite(DiskWrite{State: new(r.state)})
 }
 
 // storeBatches replaces the log from the first batch's index on.
@@ -90,11 +90,9 @@ func (r *Replica) ReportSynced(now clock.Instant, sequence WriteSequence) {
 	r.writes.pending, r.writes.synced = slices.Delete(r.writes.pending, 0, count), sequence
 	r.log.releaseOldBatches(r.config.Limits.ResendBytes)
 	switch r.phase {
-	case PhaseRetired:
-		return
 	case PhaseBootstrapping:
 		r.advanceBootstrap()
-	case PhaseAsking:
+	case PhaseAsking, PhaseLearning:
 	case PhaseFencing:
 		r.announceIncarnation()
 	case PhaseRestoring:

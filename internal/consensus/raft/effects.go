@@ -9,7 +9,9 @@ type Effects struct {
 	// Replies go to the process that sent the message given to Step, which may not be the
 	// process at that voter's known address.
 	Replies []Message
-	Writes  []DiskWrite
+	// Invitations go to their Address, which may not be the slot's.
+	Invitations []Message
+	Writes      []DiskWrite
 	// Committed are the newly committed batches, in order. They may not be durable locally yet.
 	Committed []event.Batch
 	Notices   []Notice
@@ -53,7 +55,7 @@ const (
 func (r *Replica) TakeEffects() Effects {
 	taken := r.effects
 	r.effects = Effects{
-		Messages: taken.Messages[:0], Replies: taken.Replies[:0], Writes: taken.Writes[:0],
+		Messages: taken.Messages[:0], Replies: taken.Replies[:0], Invitations: taken.Invitations[:0], Writes: taken.Writes[:0],
 		Committed: taken.Committed[:0], Notices: taken.Notices[:0],
 	}
 	return taken

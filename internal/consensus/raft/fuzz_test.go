@@ -13,7 +13,7 @@ var (
 	sampleVector = Vector{{Number: 1, Nonce: 3, Address: "a:7400"}, 4: {Number: 300, Nonce: 5, Address: "e:7400"}}
 	sampleState  = HardState{
 		ClusterID: event.ClusterID{1}, IsEstablished: true, Term: 7, HasVoted: true, VotedFor: NoVoter,
-		Vector: sampleVector, HasLostData: true, IsSuperseded: true,
+		Vector: sampleVector, HasLostData: true, IsSuperseded: true, Epochs: Epochs{Current: 9, Known: [maxKnownEpochCount]Epoch{11, 9}},
 	}
 )
 
@@ -30,8 +30,12 @@ func buildSampleMessage() Message {
 
 func encodeMessage(message Message) []byte {
 	var encoder wire.Encoder
-	message.Encode(&encoder)
+	message.Encode(&encoder, wire.CurrentVersion)
 	return append(encoder.Buffer, slices.Concat(message.Batches...)...)
+}
+
+func decodeMessage(payload []byte) (Message, error) {
+	return DecodeMessage(payload, wire.CurrentVersion)
 }
 
 func encodeState(state HardState) []byte {
@@ -42,7 +46,10 @@ func encodeState(state HardState) []byte {
 
 func decodeState(payload []byte) (HardState, error) {
 	decoder := wire.NewDecoder(payload)
-	state := DecodeHardState(decoder)
+	state := DecodeHardState(decoder, true)
+	if state.Epochs.Current == 0 {
+		decoder.Failf("the state has no epoch")
+	}
 	return state, decoder.Finish()
 }
 
@@ -65,13 +72,13 @@ func fuzzCodec[T any](f *testing.F, sample T, encode func(T) []byte, decode func
 }
 
 func FuzzDecodeMessage(f *testing.F) {
-	fuzzCodec(f, buildSampleMessage(), encodeMessage, DecodeMessage)
+	fuzzCodec(f, buildSampleMessage(), encodeMessage, decodeMessage)
 }
 
 func FuzzDecodeForwardedAppend(f *testing.F) {
 	sample := buildSampleMessage()
 	sample.Kind, sample.Peer, sample.End = KindForwardedAppend, 2, sample.Last
-	fuzzCodec(f, sample, encodeMessage, DecodeMessage)
+	fuzzCodec(f, sample, encodeMessage, decodeMessage)
 }
 
 func FuzzDecodeHardState(f *testing.F) { fuzzCodec(f, sampleState, encodeState, decodeState) }

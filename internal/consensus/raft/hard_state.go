@@ -22,9 +22,14 @@ type HardState struct {
 	// IsSuperseded is true from the discovery that another data directory, or a later state of this one, has
 	// a higher incarnation and may have acknowledged batches, until recovery completes.
 	IsSuperseded bool
+	// Epochs is zero below wire.FeatureLevel4.
+	Epochs Epochs
 }
 
-// Encode writes the fields in declaration order. The file that holds them has the format version.
+// DisownSlot turns the state of a file-level copy into that of a learner with a known loss.
+func (s *HardState) DisownSlot(slot VoterID) { s.HasLostData, s.Vector[slot].Nonce = true, 0 }
+
+// Encode writes the fields in declaration order, and Epochs only if it is not zero. The file that holds them has the format version.
 func (s *HardState) Encode(encoder *wire.Encoder) {
 	s.ClusterID.Encode(encoder)
 	encoder.PutBool(s.IsEstablished)
@@ -34,11 +39,14 @@ func (s *HardState) Encode(encoder *wire.Encoder) {
 	s.Vector.encode(encoder)
 	encoder.PutBool(s.HasLostData)
 	encoder.PutBool(s.IsSuperseded)
+	if s.Epochs.Current != 0 {
+		s.Epochs.Encode(encoder)
+	}
 }
 
 // DecodeHardState reads what HardState.Encode wrote.
-func DecodeHardState(decoder *wire.Decoder) HardState {
-	return HardState{
+func DecodeHardState(decoder *wire.Decoder, hasEpochs bool) HardState {
+	state := HardState{
 		ClusterID:     event.DecodeClusterID(decoder),
 		IsEstablished: decoder.ReadBool(),
 		Term:          event.Term(decoder.ReadUvarint()),
@@ -48,4 +56,8 @@ func DecodeHardState(decoder *wire.Decoder) HardState {
 		HasLostData:   decoder.ReadBool(),
 		IsSuperseded:  decoder.ReadBool(),
 	}
+	if hasEpochs {
+		state.Epochs = DecodeEpochs(decoder)
+	}
+	return state
 }

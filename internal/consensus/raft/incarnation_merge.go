@@ -2,8 +2,8 @@ package raft
 
 // acceptsVector reports whether this voter adopts the incarnations that message states.
 //
-// A directory from a copy of the cluster has incarnations that never existed in this one, and they
-// would supersede every voter at once. A fenced voter counts nothing from a sender that is not
+// A clone's directory whose cold start was interrupted has no epoch of its own, but has incarnations that never existed
+// here, and they would supersede every voter at once. A fenced voter counts nothing from a sender that is not
 // fenced, so it may ignore what that sender knows. It must not once the untrusted voters are a
 // majority, because they can then recover only with a current reply from every voter.
 func (r *Replica) acceptsVector(message *Message) bool {
@@ -31,26 +31,27 @@ func (r *Replica) mergeVector(message *Message) {
 			}
 		}
 		if (isClaim || acceptsVector) && r.state.Vector[id].isBefore(stated) {
-			if r.state.Vector[id].mayHaveReplaced(stated) {
-				r.earlierReplacement.overtaken[id] = r.state.Vector[id]
-			}
-			r.state.Vector[id], hasChanged = stated, true
-			r.cancelReports(id)
-			r.election.ballots[id] = ballot{}
-			if r.leading != nil {
-				r.resetProgress(id)
-			}
+			r.raiseIncarnation(id, stated)
+			hasChanged = true
 		}
-	}
-	if message.Flags.Has(FlagOwner) && message.Flags.Has(FlagTrusted) && message.Vector[message.From] == r.state.Vector[message.From] {
-		r.earlierReplacement.overtaken[message.From] = Incarnation{}
 	}
 	if hasChanged {
 		r.persistState()
 	}
 	isVouched := message.Kind == KindKeepalive && message.Flags.Has(FlagSuperseded)
 	if own := message.Vector[r.config.Self]; (acceptsVector || isVouched) && r.announced.isBefore(own) {
-		r.handleSupersession(own, message.Flags.Has(FlagTrusted))
+		r.handleSupersession(own)
+	}
+}
+
+// raiseIncarnation leaves it to the caller to persist the state.
+func (r *Replica) raiseIncarnation(id VoterID, stated Incarnation) {
+	r.state.Vector[id] = stated
+	r.processes[id].statedAddressExpiresAt = r.now
+	r.cancelReports(id)
+	r.election.ballots[id] = ballot{}
+	if r.leading != nil {
+		r.resetProgress(id)
 	}
 }
 
@@ -78,6 +79,9 @@ func (r *Replica) isOutdated(message *Message) bool {
 //  2. The fence reaches only this voter, while it is recovering.
 //  3. This voter drops every report of X, and X never learns why.
 func (r *Replica) replyToOutdatedSender(message *Message) {
+	if !r.maySend(KindKeepalive) {
+		return
+	}
 	reply := r.setSenderFields(message.From, Message{Kind: KindKeepalive})
 	if confirmedVector := r.recovery.confirmedVector[message.From]; !r.isTrusted() && message.Vector[message.From].isBefore(confirmedVector) {
 		reply.Vector[message.From] = confirmedVector
@@ -86,28 +90,20 @@ func (r *Replica) replyToOutdatedSender(message *Message) {
 	r.effects.Replies = append(r.effects.Replies, reply)
 }
 
-// handleSupersession reacts to an incarnation of this voter that this disk never recorded.
-func (r *Replica) handleSupersession(higher Incarnation, isSenderTrusted bool) {
+// handleSupersession reacts to an incarnation of this slot that this disk never recorded.
+func (r *Replica) handleSupersession(higher Incarnation) {
 	stored := r.state.Vector[r.config.Self]
-	r.announced, r.isAnnouncedReported = higher, true
-	r.takeover.limitAttestation(higher)
+	r.announced, r.isAnnouncedReported, r.presenceAt = higher, true, r.now
 	if !stored.isBefore(higher) {
 		return // The incarnation that is being written is higher still.
 	}
-	// An equal number at this address proves nothing: an earlier process may have abandoned it before this
-	// disk recovered. A false loss, beside a minority of true ones, would stop the cluster indefinitely.
-	// A replacement is recorded in every phase: once this disk has a higher number, nothing else shows it to an attested process.
-	isReplacement := !r.state.HasLostData && higher.Number-stored.Number >= movedIncrement/2
-	if isReplacement || higher.Address != r.config.Address || higher.Number > stored.Number && (r.phase == PhaseAsking || r.phase == PhaseVerified) {
-		r.provenance.isSupersessionUnconfirmed = !isSenderTrusted && (r.provenance.isSupersessionUnconfirmed || !r.state.IsSuperseded)
-		r.state.IsSuperseded = true
-		// The other process is running, and until its fence is complete no peer reports the name in use.
-		if r.isOwner() {
-			r.takeover.earliestClaimAt = r.now.Add(displacementDelay)
-		}
-	}
-	r.takeover.isNoReplacementAttested = false
-	if r.recovery.isIntact = false; r.phase == PhaseAsking {
+	// An equal number proves nothing: an earlier process may have abandoned it before this disk recovered.
+	// A false loss, beside a minority of true ones, would stop the cluster.
+	isLater := higher.Number > stored.Number && (r.phase == PhaseAsking || r.phase == PhaseVerified)
+	r.state.IsSuperseded = r.state.IsSuperseded || isLater || higher.Address != r.config.Address
+	r.state.HasLostData = r.state.HasLostData || higher.GetGeneration() > stored.GetGeneration()
+	r.recovery.isIntact = false
+	if r.phase == PhaseAsking {
 		r.persistState()
 		return
 	}

@@ -30,6 +30,8 @@ type leading struct {
 	samples    [sampleCount]replicationSample
 	congestion congestion
 	fanOut     fanOut
+
+	invitations [MaxVoters]invitation
 }
 
 // maxFirstBatchNanoseconds bounds how far an election advances the log's time. It is a prime, because every nonce is odd.
@@ -147,6 +149,7 @@ func (r *Replica) tickLeader() {
 		}
 		r.broadcastHeartbeat()
 	}
+	r.sendInvitations()
 	r.tickTransfer()
 }
 

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
@@ -38,16 +39,36 @@ const (
 	KindForwardRequest
 	// KindForwardedAppend is that request with the batches. Peer sends it, and the sender's fields still describe the leader.
 	KindForwardedAppend
+	// KindEpochQuery asks whether the receiver knows the sender's Epoch.
+	KindEpochQuery
+	KindEpochReply
+	// KindInvitation, from the leader, asks the process at Address for its directory.
+	KindInvitation
+	KindInvitationReply
 )
 
-// IsForwarding reports whether messages of this kind have Peer and End, and so need wire.Version2.
+// GetMinVersion returns the lowest wire version of a connection that can carry this kind.
+func (k MessageKind) GetMinVersion() wire.Version {
+	if k >= KindEpochQuery {
+		return wire.Version4
+	}
+	return wire.Version3
+}
+
+func (k MessageKind) hasKnownEpochs() bool { return k == KindFenceReply || k == KindInvitation }
+
+func (k MessageKind) hasDirectory() bool { return k == KindInvitation || k == KindInvitationReply }
+
+// IsForwarding reports whether messages of this kind have Peer and End.
 func (k MessageKind) IsForwarding() bool { return k == KindForwardRequest || k == KindForwardedAppend }
 
 // isFromFencedSender reports whether only fenced voters send this kind. Any voter may send a KindCopyReply.
-func (k MessageKind) isFromFencedSender() bool { return k > KindCopyReply }
+func (k MessageKind) isFromFencedSender() bool {
+	return KindCopyReply < k && k <= KindForwardedAppend || k == KindInvitation
+}
 
 // Flags is a set of boolean message fields.
-type Flags uint16
+type Flags uint32
 
 // The flags up to FlagStorageFull describe the sender and are on every message.
 const (
@@ -55,7 +76,7 @@ const (
 	// FlagTrusted means that the sender has lost no state: it is verified, or attested.
 	FlagTrusted
 	FlagLostData
-	// FlagProvisional means that the sender replaced a provisional cluster ID with this cluster's.
+	// FlagProvisional means that the sender's directory has no incarnation in this cluster.
 	FlagProvisional
 	// FlagCanLead means that the sender would accept a leadership transfer.
 	FlagCanLead
@@ -64,9 +85,9 @@ const (
 	FlagStorageFull
 	// FlagSynced, on KindBootstrap, means that the proposed cluster ID is durable at the sender.
 	FlagSynced
-	// FlagGranted is the answer of KindPreVoteReply and KindVoteReply.
+	// FlagGranted is the answer of KindPreVoteReply, KindVoteReply, KindEpochReply and KindInvitationReply.
 	FlagGranted
-	// FlagLagging, on KindHeartbeat, tells the receiver to pull committed batches from others.
+	// FlagLagging, on KindHeartbeat and KindInvitation, tells the receiver to pull committed batches from others.
 	FlagLagging
 	// FlagUrgent, on KindHeartbeat, means that commits wait for the lagging receiver.
 	FlagUrgent
@@ -76,20 +97,19 @@ const (
 	FlagCommitStalled
 	// FlagOwner, on every message, means that the sender has announced an incarnation of its own.
 	FlagOwner
-	// FlagNameInUse, on KindIncarnationQueryReply, means that the sender hears another process that owns the receiver's name.
-	FlagNameInUse
-	// FlagForwarding, on every message, means that the sender knows the forwarding kinds. Release v0.1.0 does not.
-	FlagForwarding
-)
-
-// All 16 bits are assigned, so these flags reuse bits that their message kinds do not have. Release v0.1.0 ignores them there.
-const (
-	// FlagReportedIncarnation, on every kind but KindBootstrap, means that the sender's own entry in Vector
-	// is what a peer reported, and not what the sender's disk holds.
-	FlagReportedIncarnation = FlagSynced
 	// FlagSuperseded, on KindKeepalive, means that the receiver's entry in Vector was stated to the sending
 	// process by its owner or by a trusted voter, and so does not come from the sender's disk.
-	FlagSuperseded = FlagNameInUse
+	FlagSuperseded
+	// FlagForwarding is on every message, because a leader with wire.Version3 uses only forwarders that state it.
+	FlagForwarding
+	// FlagVerified and FlagLearner state the sender's phase on every message, from wire.Version4 on.
+	FlagVerified
+	FlagLearner
+
+	// FlagReportedIncarnation, on every kind but KindBootstrap, means that the sender's own entry in Vector
+	// is what a peer reported. Only voters with wire.Version3 read it.
+	FlagReportedIncarnation = FlagSynced
+	version3Flags           = FlagVerified - 1
 )
 
 // Has reports whether flag is set.
@@ -119,7 +139,7 @@ type Message struct {
 
 	// Round numbers a request, and its reply repeats it.
 	Round uint64
-	// RequesterNonce, on KindIncarnationQueryReply, names the process that asked. On KindBootstrap it repeats
+	// RequesterNonce, on the reply to a query or an invitation, names the process that asked. On KindBootstrap it repeats
 	// the Round that the receiver last sent.
 	RequesterNonce Nonce
 	// AcceptedIndex and DurableIndex, on replies to the leader, end the prefix of the leader's
@@ -134,6 +154,14 @@ type Message struct {
 	// Peer and End are encoded only if Kind.IsForwarding.
 	Peer VoterID
 	End  event.LogPosition
+
+	// The remaining fields are encoded from wire.Version4 on. Epoch is the sender's, on every kind.
+	Epoch Epoch
+	// KnownEpochs is the sender's, on KindFenceReply and KindInvitation.
+	KnownEpochs []Epoch
+	// DirectoryID and Address are the sender's on KindInvitationReply. KindInvitation has the invited Address.
+	DirectoryID service.DirectoryID
+	Address     string
 }
 
 // GetLastHop returns the voter on whose connection the message arrives.
@@ -146,7 +174,11 @@ func (m *Message) GetLastHop() VoterID {
 
 // Encode writes the fields in declaration order, except Batches: the frame holds their
 // concatenation after these bytes, so that the driver can send them without a copy.
-func (m *Message) Encode(encoder *wire.Encoder) {
+func (m *Message) Encode(encoder *wire.Encoder, version wire.Version) {
+	flags := m.Flags
+	if version < wire.Version4 {
+		flags &= version3Flags
+	}
 	encoder.PutUint8(uint8(m.Kind))
 	encoder.PutUint8(uint8(m.To))
 	encoder.PutUint8(uint8(m.From))
@@ -154,7 +186,7 @@ func (m *Message) Encode(encoder *wire.Encoder) {
 	m.ClusterID.Encode(encoder)
 	m.Vector.encode(encoder)
 	encoder.PutUvarint(uint64(m.Term))
-	encoder.PutUvarint(uint64(m.Flags))
+	encoder.PutUvarint(uint64(flags))
 	m.Last.Encode(encoder)
 	m.Commit.Encode(encoder)
 	encoder.PutUvarint(m.Round)
@@ -168,10 +200,31 @@ func (m *Message) Encode(encoder *wire.Encoder) {
 		encoder.PutUint8(uint8(m.Peer))
 		m.End.Encode(encoder)
 	}
+	if version < wire.Version4 {
+		return
+	}
+	encoder.PutUvarint(uint64(m.Epoch))
+	if m.Kind.hasKnownEpochs() {
+		encodeEpochList(encoder, m.KnownEpochs)
+	}
+	if m.Kind.hasDirectory() {
+		encoder.PutUint64(uint64(m.DirectoryID))
+		encoder.PutString(m.Address)
+	}
+}
+
+func (m *Message) decodeVersion4Fields(decoder *wire.Decoder) {
+	m.Epoch = Epoch(decoder.ReadUvarint())
+	if m.Kind.hasKnownEpochs() {
+		m.KnownEpochs = decodeEpochList(decoder)
+	}
+	if m.Kind.hasDirectory() {
+		m.DirectoryID, m.Address = service.DirectoryID(decoder.ReadUint64()), decoder.ReadString()
+	}
 }
 
 // DecodeMessage reads an encoded message and verifies the batches that follow it, which alias payload.
-func DecodeMessage(payload []byte) (Message, error) {
+func DecodeMessage(payload []byte, version wire.Version) (Message, error) {
 	decoder := wire.NewDecoder(payload)
 	message := Message{
 		Kind:           MessageKind(decoder.ReadUint8()),
@@ -194,6 +247,9 @@ func DecodeMessage(payload []byte) (Message, error) {
 	}
 	if message.Kind.IsForwarding() {
 		message.Peer, message.End = VoterID(decoder.ReadUint8()), event.DecodeLogPosition(decoder)
+	}
+	if version >= wire.Version4 {
+		message.decodeVersion4Fields(decoder)
 	}
 	batches, err := event.ParseBatches(decoder.ReadRaw(decoder.Len()))
 	if err != nil {

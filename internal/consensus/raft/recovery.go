@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // recovery lets a voter that may have lost votes and batches rejoin. A disk restored from
@@ -24,7 +25,7 @@ import (
 type recovery struct {
 	attempt  uint64
 	resendAt clock.Instant
-	// isIntact is true when a marker or an operator attests that the disk lost nothing.
+	// isIntact is true from an operator's attestation until this voter learns of a higher incarnation of itself.
 	isIntact bool
 	// isAttested is true from an operator's attestation until this voter is verified.
 	isAttested bool
@@ -51,13 +52,16 @@ type report struct {
 	term         event.Term
 	last, commit event.LogPosition
 	// isDisputed is true if this voter's disk has a higher incarnation of the sender.
-	isDisputed bool
-	receivedAt clock.Instant
+	isDisputed  bool
+	receivedAt  clock.Instant
+	epoch       Epoch
+	knownEpochs []Epoch
 }
 
 func (r *Replica) newReport(message *Message) report {
 	return report{
 		nonce: message.Nonce, flags: message.Flags, term: message.Term, last: message.Last, commit: message.Commit, receivedAt: r.now,
+		epoch: message.Epoch, knownEpochs: message.KnownEpochs,
 		isDisputed: message.Vector[message.From].isBefore(r.state.Vector[message.From]),
 	}
 }
@@ -67,18 +71,37 @@ func (r *Replica) newReport(message *Message) report {
 func (r *Replica) AttestIntact() {
 	wasTrusted := r.isTrusted()
 	// The incarnation of an untrusted process wins ties, so it must not complete a fence that counts this disk.
-	if r.recovery.isIntact, r.recovery.isAttested = true, true; r.phase == PhaseFencing && !wasTrusted {
+	r.recovery.isIntact, r.recovery.isAttested = true, true
+	if r.phase == PhaseFencing && !wasTrusted {
 		r.startAsking()
 	}
 }
 
+// IsAttested is the Config.IsAttested of a Replica that succeeds this one.
+func (r *Replica) IsAttested() bool {
+	return r.recovery.isAttested && r.phase != PhaseVerified && r.isTrusted()
+}
+
+// isTrusted requires witnesses of the epoch even with an attestation. A majority of intact voters has them.
 func (r *Replica) isTrusted() bool {
-	return r.phase == PhaseVerified || r.recovery.isIntact && r.mayBeIntact() && !r.mayBeReplaced()
+	return r.phase == PhaseVerified || r.recovery.isIntact && r.mayBeIntact() && r.isEpochConfirmed() && !r.isFromOldRelease()
+}
+
+// isFromOldRelease is true for a log of v0.1.0 or v0.2.0. Their replacements took no new generation, so this
+// directory may have outranked one without hearing of it.
+func (r *Replica) isFromOldRelease() bool {
+	return !r.hasEpoch() && r.health.FeatureLevel < wire.FeatureLevel3
+}
+
+// hasAnnouncedIncarnation reports whether this process states an incarnation of its own.
+func (r *Replica) hasAnnouncedIncarnation() bool {
+	return r.isFenced() || r.phase == PhaseFencing && r.recovery.incarnationWritten == 0
 }
 
 // mayBeIntact is false if this disk has lost data, or lacks an incarnation of this voter that a peer has reported.
 func (r *Replica) mayBeIntact() bool {
-	return !r.state.HasLostData && !r.state.IsSuperseded && (r.wasProvisional() || !r.state.Vector[r.config.Self].isBefore(r.announced))
+	return !r.state.HasLostData && !r.state.IsSuperseded && !r.isLearner() &&
+		(r.wasProvisional() || !r.state.Vector[r.config.Self].isBefore(r.announced))
 }
 
 func (r *Replica) startAsking() {
@@ -86,13 +109,16 @@ func (r *Replica) startAsking() {
 	r.phase = PhaseAsking
 	r.recovery.attempt++
 	r.recovery.asked, r.recovery.fenced = [MaxVoters]report{}, [MaxVoters]report{}
-	r.takeover.inUseSince = clock.Never
 	r.persistState()
 	r.sendRecoveryRequests()
 	r.finishAsking()
 }
 
 func (r *Replica) tickRecovery() {
+	// A peer that has stopped answering may no longer be trusted.
+	r.discardReports(&r.recovery.asked, func(id VoterID) bool {
+		return r.phase == PhaseAsking && r.now.Sub(r.recovery.asked[id].receivedAt) > PauseTimeout
+	})
 	switch {
 	case r.phase == PhaseFencing && r.now >= r.recovery.fenceDeadline:
 		for _, id := range r.peerIDs {
@@ -107,14 +133,16 @@ func (r *Replica) tickRecovery() {
 		}
 		r.sendRecoveryRequests()
 	}
-	r.tickTakeover()
 }
 
 func (r *Replica) sendRecoveryRequests() {
 	r.recovery.resendAt = r.now.Add(resendInterval)
-	if r.phase == PhaseAsking {
+	switch {
+	case !r.isEpochConfirmed():
+		r.sendEpochQueries()
+	case r.phase == PhaseAsking:
 		r.broadcastMessage(Message{Kind: KindIncarnationQuery, Round: r.recovery.attempt})
-	} else if r.recovery.incarnationWritten == 0 {
+	case r.recovery.incarnationWritten == 0:
 		r.broadcastMessage(Message{Kind: KindFence})
 	}
 }
@@ -134,9 +162,9 @@ func (r *Replica) hasTrustedMajority(reports *[MaxVoters]report) bool {
 }
 
 // countsAsLost is true for a superseded disk too, which may be an old image. It may as well be intact
-// beside a replacement that stored nothing, so an operator can attest that.
+// below an incarnation that an earlier process abandoned, so an operator can attest that.
 func (r *Replica) countsAsLost() bool {
-	return r.state.HasLostData || r.state.IsSuperseded && !r.takeover.isAttested
+	return r.state.HasLostData || r.state.IsSuperseded && !r.recovery.isAttested
 }
 
 func (r *Replica) wasProvisional() bool { return r.state.Vector[r.config.Self].Nonce == 0 }
@@ -174,36 +202,29 @@ func (r *Replica) discardReports(reports *[MaxVoters]report, isDiscarded func(Vo
 // mayReport reports whether this voter may be part of a set of all voters. Beside a peer with
 // another history it may not: an empty voter could not tell which of the two to copy.
 func (r *Replica) mayReport() bool {
-	return !r.isUnattestedTakeover() && (r.isTrusted() || !r.health.HasDivergedPeer && r.countPeers(r.isContradicted) == 0)
+	return r.isTrusted() || !r.health.HasDivergedPeer && r.countPeers(r.isContradicted) == 0
 }
 
-func (r *Replica) handleAsk(message *Message, flags Flags) {
+func (r *Replica) handleAsk(message *Message) {
 	if r.mayReport() {
-		reply := r.setSenderFields(message.From, Message{Kind: KindIncarnationQueryReply, Round: message.Round, RequesterNonce: message.Nonce, Flags: flags})
-		reply.Vector[message.From] = r.selectAskedIncarnation(message)
-		r.effects.Replies = append(r.effects.Replies, reply)
+		r.replyToProcess(message, Message{Kind: KindIncarnationQueryReply, Round: message.Round, RequesterNonce: message.Nonce})
 	}
 }
 
 func (r *Replica) handleAskReply(message *Message) {
 	if r.phase == PhaseAsking && message.RequesterNonce == r.nonce && message.Round == r.recovery.attempt {
 		r.recovery.asked[message.From] = r.newReport(message)
-		r.observeAskedIncarnation(message.Vector[r.config.Self])
 		r.finishAsking()
 	}
 }
 
 func (r *Replica) finishAsking() {
-	replies := r.recovery.asked
-	if r.discardReports(&replies, r.reportsNameInUse); !r.isSufficient(replies) {
-		r.takeover.copyIndex = 0
+	replies := &r.recovery.asked
+	if r.isLearner() || !r.isSufficient(*replies) || r.isAheadOfTrustedPeers(replies) || r.awaitsAskReply() {
 		return
 	}
-	if r.deferClaim() || r.isAheadOfTrustedPeers(&replies) || r.awaitsAskReply() {
-		return
-	}
-	r.phase = PhaseFencing
-	r.recordIncompleteRecovery()
+	// The incarnation of an untrusted process wins ties, so this process must not become trusted under it.
+	r.phase, r.recovery.isIntact = PhaseFencing, r.isTrusted()
 	r.state.Vector[r.config.Self] = r.chooseIncarnation()
 	r.recovery.incarnationWritten, r.recovery.fenceDeadline = r.persistState(), clock.Never
 }
@@ -229,24 +250,15 @@ func (r *Replica) chooseIncarnation() Incarnation {
 	return chosen
 }
 
-// The increments of an incarnation's number, other than 1. Each exceeds the sum of the smaller ones that a directory takes in one recovery.
-const (
-	movedIncrement = 1 << 16
-	lostIncrement  = 1 << 32
-)
-
-// getNumberIncrement puts a replacement above the incarnations that the previous directory stored without completing
-// their fences. The replacement's ask may have missed those, and a vector keeps only the highest. With equal increments:
+// getNumberIncrement lets a lost directory take the next generation by itself below wire.FeatureLevel4, where no leader assigns one.
+// That puts it above the incarnations that the previous directory stored without completing their fences. Otherwise:
 //
 //  1. X stores an incarnation, and loses power before its fence.
 //  2. A replacement recovers with a lower one, acknowledges batches, and stops.
 //  3. X returns, finds no higher incarnation, and counts its own disk after a true attestation.
 func (r *Replica) getNumberIncrement() uint64 {
-	switch {
-	case r.state.HasLostData || r.state.IsSuperseded:
-		return lostIncrement
-	case !r.isTrusted() && r.announced.Address != r.config.Address:
-		return movedIncrement
+	if !r.hasEpoch() && (r.state.HasLostData || r.state.IsSuperseded) {
+		return 1 << generationShift
 	}
 	return 1
 }
@@ -266,7 +278,9 @@ func (r *Replica) announceIncarnation() {
 // An untrusted reply counts only in a set of all voters, so it can wait until each had a chance to contradict it.
 func (r *Replica) handleFence(message *Message) {
 	if r.mayReport() && (r.isTrusted() || r.countPeers(r.isInContact) == len(r.peerIDs)) && r.recovery.fenceRequests[message.From] == 0 {
-		r.provenance.isSettled = true
+		if !r.isTrusted() && r.hasEpoch() {
+			r.addKnownEpoch(Epoch(message.Nonce))
+		}
 		r.recovery.fenceRequests[message.From] = r.persistState()
 	}
 }
@@ -275,7 +289,7 @@ func (r *Replica) releaseFenceReplies() {
 	for _, id := range r.peerIDs {
 		if r.isPassed(r.recovery.fenceRequests[id]) {
 			r.recovery.fenceRequests[id] = 0
-			r.sendMessage(id, Message{Kind: KindFenceReply})
+			r.sendMessage(id, Message{Kind: KindFenceReply, KnownEpochs: r.state.Epochs.listKnown()})
 		}
 	}
 }
@@ -306,6 +320,7 @@ func (r *Replica) finishFencing() {
 			r.state.Vector[id] = r.recovery.confirmedVector[id]
 		}
 	}
+	r.updateEpoch(&replies)
 	term := max(r.state.Term, own.Term)
 	for _, reply := range replies {
 		term = max(term, reply.term)

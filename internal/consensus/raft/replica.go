@@ -27,12 +27,12 @@ const (
 	PhaseRestoring
 	// PhaseVerified is an ordinary Raft voter.
 	PhaseVerified
-	// PhaseRetired ignores all messages, because another process took this voter's name. A restart ends it.
-	PhaseRetired
+	// PhaseLearning is how a Summary shows PhaseAsking while the slot is not assigned to this directory and address.
+	PhaseLearning
 )
 
 func (p Phase) String() string {
-	return [...]string{"bootstrapping", "asking", "fencing", "restoring", "verified", "retired"}[p]
+	return [...]string{"bootstrapping", "asking", "fencing", "restoring", "verified", "learning"}[p]
 }
 
 // Health is what the driver knows about local resources.
@@ -73,17 +73,16 @@ type Replica struct {
 
 	contacts   [MaxVoters]contact
 	presenceAt clock.Instant
-	// heardUntil is PauseTimeout after each peer's last message, also one that was dropped. Only IsHeard reads it.
-	heardUntil [MaxVoters]clock.Instant
+	processes  [MaxVoters]slotProcesses
+	// assignments has each slot's record from the committed state.
+	assignments [MaxVoters]Assignment
 
 	bootstrap  bootstrap
+	epochProof epochProof
+	learner    learner
 	recovery   recovery
-	takeover   takeover
-	provenance provenance
 	following  following
 	election   election
-
-	earlierReplacement earlierReplacement
 
 	// leading is nil unless this voter leads state.Term.
 	leading *leading
@@ -115,26 +114,20 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 	}
 	r.nonce = r.drawNonce()
 	r.bootstrap.restoredFrom, r.bootstrap.restoreSibling = image.RestoredFrom, image.RestoreSibling
-	r.provenance = provenance{stored: image.State.Vector, isSettled: !image.State.IsEstablished}
 	for id := range VoterID(config.VoterCount) {
 		if id != config.Self {
 			r.peerIDs = append(r.peerIDs, id)
 		}
 	}
 	r.state.HasLostData = r.state.HasLostData || image.Freshness == FreshnessLost
-	r.earlierReplacement.isOwnFenceComplete = image.Freshness == FreshnessProven
 	switch {
 	case !r.state.IsEstablished:
 		r.startBootstrap()
 	case image.Freshness == FreshnessProven && r.announced.Address == config.Address:
-		r.phase, r.provenance.isSettled = PhaseVerified, true
+		r.phase, r.epochProof.isConfirmed = PhaseVerified, true
 		r.awaitLeader(startupDelay)
 	default:
-		attested := config.Attestations
-		r.recovery.isIntact, r.recovery.isAttested = image.Freshness == FreshnessProven || attested.isIntact, attested.isIntact
-		r.takeover.isAttested, r.takeover.isOriginAttested = attested.isTakeoverAttested, attested.isOriginAttested
-		r.takeover.attestedIncarnation, r.takeover.quarantinedIncarnation = attested.attestedIncarnation, attested.quarantinedIncarnation
-		r.earlierReplacement.mayHaveOutranked = image.IsIncarnationUnverified && !attested.isIntact
+		r.recovery.isIntact, r.recovery.isAttested = config.IsAttested, config.IsAttested
 		r.startAsking()
 	}
 	return r
@@ -146,10 +139,14 @@ func (r *Replica) Tick(now clock.Instant) {
 	if !r.state.IsEstablished {
 		r.tickBootstrap()
 	}
+	if r.health.FeatureLevel >= wire.FeatureLevel4 {
+		r.adoptInitialEpoch(firstEpoch)
+	}
+	r.mergeAssignments()
 	switch r.phase {
-	case PhaseRetired, PhaseBootstrapping:
+	case PhaseBootstrapping:
 		return
-	case PhaseAsking, PhaseFencing:
+	case PhaseAsking, PhaseLearning, PhaseFencing:
 		r.commitStoredBatches()
 		r.tickRecovery()
 	case PhaseRestoring:
@@ -177,44 +174,70 @@ func (r *Replica) Tick(now clock.Instant) {
 // SetHealth replaces the driver's report on local resources.
 func (r *Replica) SetHealth(health Health) { r.health = health }
 
-// Step processes a message from another voter.
+// Step processes a message from the process that a dial of the sender's slot reaches; see GetAddress and StepUndialed.
 func (r *Replica) Step(now clock.Instant, message *Message) {
 	r.advanceTime(now)
-	if r.phase == PhaseRetired || message.To != r.config.Self || !r.isPeer(message.From) {
+	if !r.isAddressedToSelf(message) || message.Kind == KindForwardedAppend && !r.isFromCurrentLeader(message) || r.stepInvitation(message) {
 		return
 	}
-	if message.Kind == KindForwardedAppend && !r.isFromCurrentLeader(message) {
+	r.processes[message.From].heardUntil = now.Add(PauseTimeout)
+	r.observeStatedAddress(message)
+	if !r.admitCluster(message) {
 		return
 	}
-	r.expireNoReplacementAttestation(message.From)
-	r.expireTakeoverAttestation(message.From)
-	r.heardUntil[message.From] = now.Add(PauseTimeout)
-	if r.provenance.recordSender(message); !r.admitCluster(message) || r.lacksCorroboration(message) {
-		return
+	r.epochProof.statedEpochs[message.From] = message.Epoch
+	switch {
+	case message.Kind == KindEpochQuery:
+		r.handleEpochQuery(message)
+	case message.Kind == KindEpochReply:
+		r.handleEpochReply(message)
+	case r.isEpochConfirmed() && r.observeSender(message):
+		r.stepConfirmed(message)
 	}
-	if r.isQuarantined(message) {
-		r.takeover.disputedUntil = now.Add(PauseTimeout)
-		r.takeover.recordQuarantinedIncarnation(message.Vector[r.config.Self])
-		return
+}
+
+func (r *Replica) isAddressedToSelf(message *Message) bool {
+	return message.To == r.config.Self && r.isPeer(message.From)
+}
+
+// stepInvitation processes the kinds that pass between a leader and a process at any address.
+func (r *Replica) stepInvitation(message *Message) (isProcessed bool) {
+	switch message.Kind {
+	case KindInvitation:
+		r.handleInvitation(message)
+	case KindInvitationReply:
+		r.handleInvitationReply(message)
+	default:
+		return false
 	}
-	r.provenance.recognizeSender(message)
-	if r.isNameInUse(message) {
-		if message.Kind == KindIncarnationQuery {
-			r.handleAsk(message, FlagNameInUse)
-		}
-		return
+	return true
+}
+
+// observeSender merges the sender's fields, and reports whether the rest of message counts.
+func (r *Replica) observeSender(message *Message) bool {
+	r.adoptInitialEpoch(message.Epoch)
+	r.mergeVector(message)
+	r.adoptAssignment()
+	if message.Kind == KindIncarnationQuery {
+		return true
 	}
-	if r.mergeVector(message); message.Kind != KindIncarnationQuery {
-		if r.isOutdated(message) {
-			r.replyToOutdatedSender(message)
-			return
-		}
-		r.contacts[message.From] = contact{expiresAt: now.Add(PauseTimeout), nonce: message.Nonce, term: message.Term, flags: message.Flags, last: message.Last, commit: message.Commit}
+	if r.isOutdated(message) {
+		r.replyToOutdatedSender(message)
+		return false
 	}
+	r.observeOwner(message)
+	r.contacts[message.From] = contact{
+		expiresAt: r.now.Add(PauseTimeout), nonce: message.Nonce, term: message.Term, flags: message.Flags, last: message.Last, commit: message.Commit,
+	}
+	return true
+}
+
+// stepConfirmed processes the messages that require a confirmed epoch.
+func (r *Replica) stepConfirmed(message *Message) {
 	switch message.Kind {
 	case KindKeepalive:
 	case KindIncarnationQuery:
-		r.handleAsk(message, 0)
+		r.handleAsk(message)
 	case KindIncarnationQueryReply:
 		r.handleAskReply(message)
 	case KindFence:

@@ -18,9 +18,8 @@ type restore struct {
 func (r *Replica) finishRestore() {
 	s := &r.recovery.restore
 	if r.isPassed(s.termWritten) && !r.log.getLogPosition(r.log.durableIndex).IsBehind(s.target) {
-		r.phase, r.state.HasLostData, r.state.IsSuperseded, r.takeover = PhaseVerified, false, false, takeover{}
-		r.recovery.isAttested, r.earlierReplacement.mayHaveOutranked = false, false
-		r.earlierReplacement.isOwnFenceComplete, r.earlierReplacement.isReported = true, false
+		r.phase, r.state.HasLostData, r.state.IsSuperseded, r.recovery.isAttested = PhaseVerified, false, false, false
+		r.presenceAt = r.now
 		r.persistState()
 		r.awaitLeader(resendInterval)
 	}

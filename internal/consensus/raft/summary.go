@@ -21,9 +21,11 @@ type Summary struct {
 	// Leader may be this voter, or NoVoter.
 	Leader      VoterID
 	IsCandidate bool
-	// IsDisplaced is true while another running process owns this voter's name.
-	IsDisplaced bool
-	Commit      event.LogPosition
+	// Generation is the highest that this voter knows of its slot.
+	Generation Generation
+	// IsInert is true for a learner that is not at its slot's address.
+	IsInert bool
+	Commit  event.LogPosition
 	// StoredIndex ends the prefix that is both committed and durable here.
 	StoredIndex  event.Index
 	BacklogBytes int64
@@ -46,10 +48,13 @@ type Summary struct {
 // GetSummary returns the current Summary.
 func (r *Replica) GetSummary() Summary {
 	summary := Summary{
-		Phase: r.phase, Term: r.state.Term, Leader: r.following.leader, IsDisplaced: r.isDisplaced(),
+		Phase: r.phase, Term: r.state.Term, Leader: r.following.leader, Generation: r.announced.GetGeneration(), IsInert: r.isInert(),
 		IsCandidate: r.election.isCandidate || r.election.isPreVoting,
 		Commit:      r.log.getCommit(), StoredIndex: min(r.log.commitIndex, r.log.durableIndex),
 		BacklogBytes: r.getBacklogBytes(), CatchUp: r.getCatchUp(), IsCommitStalled: r.isCommitStalled(), IsLinkCongested: r.isLinkCongested(),
+	}
+	if r.isLearner() {
+		summary.Phase = PhaseLearning
 	}
 	if l := r.leading; l != nil {
 		summary.Leader = r.config.Self
@@ -76,6 +81,3 @@ func (r *Replica) GetVerifiedNonce() Nonce {
 	}
 	return r.state.Vector[r.config.Self].Nonce
 }
-
-// GetAddress returns the address of a voter's highest known incarnation, or "" if none is known.
-func (r *Replica) GetAddress(id VoterID) string { return r.state.Vector[id].Address }

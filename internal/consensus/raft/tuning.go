@@ -108,8 +108,13 @@ const (
 	fenceTimeout = 500 * time.Millisecond
 	// maxFenceTimeoutFactor bounds the growth of fenceTimeout over repeated attempts.
 	maxFenceTimeoutFactor = 20
-	// displacementDelay is how long a name must stay in use before a process concludes that the owner
-	// is not its own predecessor, whose last message can keep the name in use for PauseTimeout.
-	// The name must then stay free for as long, so that a restart of the owner does not end its ownership.
-	displacementDelay = 3 * time.Second
+)
+
+// Assignments.
+const (
+	// invitationInterval is how often the leader repeats an invitation, and so learns the progress of a copy.
+	invitationInterval = 100 * time.Millisecond
+	// A learner has caught up once a round of copying took at most maxLastCopyDuration, or after maxCopyRoundCount rounds.
+	maxLastCopyDuration = 2 * time.Second
+	maxCopyRoundCount   = 5
 )

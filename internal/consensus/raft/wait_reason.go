@@ -14,37 +14,32 @@ const (
 	WaitReasonUnprovenDisk
 	// WaitReasonLostDisk can be removed only by the missing voters.
 	WaitReasonLostDisk
-	// WaitReasonTakeover can be removed by a verified majority or by AttestTakeover.
-	WaitReasonTakeover
 	// WaitReasonLostMajority means that committed batches may be gone for good.
 	WaitReasonLostMajority
 	// WaitReasonNoMajority means that too few verified voters are reachable to elect a leader.
 	WaitReasonNoMajority
-	// WaitReasonRetired can be removed by a restart or by AttestTakeover.
-	WaitReasonRetired
 	// WaitReasonInitialVoterLogs means that the voters of a new cluster were not all restored to the same batch.
 	WaitReasonInitialVoterLogs
-	// WaitReasonNameInUse can be removed by stopping the owner of this voter's name, or by AttestTakeover.
-	WaitReasonNameInUse
 	// WaitReasonForeignDirectory means that this voter's directory was restored, and the running cluster did not start from it.
 	WaitReasonForeignDirectory
 	// WaitReasonUnconfirmedLog means that this voter's log is ahead of a trusted majority's.
 	WaitReasonUnconfirmedLog
-	// WaitReasonUnprovenOrigin means that this directory may come from a copy of the cluster. AttestTakeover removes it.
-	WaitReasonUnprovenOrigin
-	// WaitReasonCopiedDirectory means that the peers show this directory to come from a copy of the cluster. No attestation removes it.
-	WaitReasonCopiedDirectory
-	// WaitReasonPossibleReplacement means that an earlier release may have replaced this directory. Only the missing voters remove it.
-	WaitReasonPossibleReplacement
 	// WaitReasonUnansweredFence is WaitReasonUnprovenDisk while a running peer does not store this voter's fence.
 	WaitReasonUnansweredFence
 	// WaitReasonUnansweredFenceAfterLoss is the same for a voter that AttestIntact does not help.
 	WaitReasonUnansweredFenceAfterLoss
-	// WaitReasonInterruptedRecovery means that this directory's last recovery is not known to be complete, and may hide a replacement of an earlier release.
-	// The missing voters remove it, and AttestTakeover makes AttestIntact available.
-	WaitReasonInterruptedRecovery
 	// WaitReasonInitialVoterProposals means that all voters of a new cluster have started, but some have stored no proposal, as after a loss of data or during HoldBootstrap.
 	WaitReasonInitialVoterProposals
+	// WaitReasonUnassignedAddress means that this process is not at its slot's address, and that no leader invites it.
+	WaitReasonUnassignedAddress
+	// WaitReasonAssignment means that this learner is at its slot's address, beside a trusted majority whose leader has not assigned it yet.
+	WaitReasonAssignment
+	// WaitReasonClonedDirectory means that a majority has never known this directory's epoch.
+	WaitReasonClonedDirectory
+	// WaitReasonOldRelease is WaitReasonUnprovenDisk for a log of v0.1.0 or v0.2.0, which AttestIntact does not help.
+	WaitReasonOldRelease
+	// WaitReasonSupersededDisk is WaitReasonLostMajority for a disk that only looks like an old image. AttestIntact removes it from the count.
+	WaitReasonSupersededDisk
 )
 
 // FindWaitReason returns the current wait reason and the voters whose absence causes it.
@@ -54,41 +49,31 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 	}
 	isVoting := func(id VoterID) bool { return r.isInContact(id) && r.contacts[id].flags.Has(FlagTrusted) }
 	switch {
-	case r.phase == PhaseRetired:
-		return WaitReasonRetired, nil
 	case r.phase == PhaseBootstrapping:
 		waitReason, isMissing = r.findBootstrapWaitReason()
-	case r.isOriginRefuted():
-		return WaitReasonCopiedDirectory, nil
-	case r.isDisplaced() || r.countPeers(r.reportsNameInUse) > 0:
-		return WaitReasonNameInUse, nil
-	case r.phase == PhaseAsking && r.isAheadOfTrustedPeers(&r.recovery.asked) && r.getCatchUp() == CatchUpNone:
+	case r.isLearner() && r.now < r.learner.copyUntil:
+		return WaitReasonNone, nil
+	case r.isInert():
+		return WaitReasonUnassignedAddress, nil
+	case !r.isEpochConfirmed():
+		waitReason, isMissing = r.findEpochWaitReason(), func(id VoterID) bool { return !r.IsHeard(id) }
+	case r.isLearner() && r.hasTrustedPeers(&r.recovery.asked):
+		return WaitReasonAssignment, nil
+	case r.isCopyingFirst() && r.getCatchUp() == CatchUpNone:
 		return WaitReasonUnconfirmedLog, nil
 	case r.isCopyingFirst() && r.countPeers(isVoting) >= r.majority:
 		return WaitReasonNone, nil
-	case r.isUnattestedTakeover():
-		// The answer about the origin includes a takeover, so a disputed name raises the takeover question first.
-		isNameUndisputed := r.announced == r.state.Vector[r.config.Self] && r.now >= r.takeover.disputedUntil
-		if waitReason = WaitReasonTakeover; r.lacksProvenance() && (r.takeover.isAttested || isNameUndisputed) {
-			waitReason = WaitReasonUnprovenOrigin
-		}
 	case r.phase == PhaseAsking && r.hasLostMajority(&r.recovery.asked):
 		if waitReason = WaitReasonLostMajority; r.countsAsLost() && !r.state.HasLostData {
-			waitReason = WaitReasonTakeover
+			waitReason = WaitReasonSupersededDisk
 		}
 	case r.countPeers(func(id VoterID) bool { return r.recovery.hasMissedFence[id] && r.isInContact(id) }) > 0:
 		isMissing = func(id VoterID) bool { return !r.isInContact(id) || r.recovery.hasMissedFence[id] }
-		if waitReason = WaitReasonUnansweredFence; !r.mayBeIntact() || r.mayBeReplaced() && r.earlierReplacement.isReported {
+		if waitReason = WaitReasonUnansweredFence; !r.mayBeIntact() || r.isFromOldRelease() {
 			waitReason = WaitReasonUnansweredFenceAfterLoss
-		} else if r.mayBeReplaced() {
-			waitReason = WaitReasonInterruptedRecovery
 		}
 	case r.phase == PhaseAsking || r.lacksRestoreSource():
-		if waitReason = WaitReasonUnprovenDisk; !r.mayBeIntact() {
-			waitReason = WaitReasonLostDisk
-		} else if r.mayBeReplaced() {
-			waitReason = r.findReplacementWaitReason()
-		}
+		waitReason = r.findDiskWaitReason()
 	case r.leading == nil && r.following.leader == NoVoter && !r.isMajorityWithSelf(isVoting):
 		waitReason, isMissing = WaitReasonNoMajority, func(id VoterID) bool { return !isVoting(id) }
 	default:
@@ -102,8 +87,28 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 	return waitReason, missing
 }
 
-// IsHeard reports whether a process with the name of voter id runs, even if this voter drops its messages.
-func (r *Replica) IsHeard(id VoterID) bool { return r.now < r.heardUntil[id] }
+func (r *Replica) findDiskWaitReason() WaitReason {
+	switch {
+	case !r.mayBeIntact():
+		return WaitReasonLostDisk
+	case r.isFromOldRelease():
+		return WaitReasonOldRelease
+	}
+	return WaitReasonUnprovenDisk
+}
+
+// findEpochWaitReason does not blame this directory for the denials of a majority with known losses. It may have the last copy of the log.
+func (r *Replica) findEpochWaitReason() WaitReason {
+	lostCount := r.countDenials(func(flags Flags) bool { return flags.Has(FlagLostData) })
+	deniedCount := r.countDenials(func(Flags) bool { return true })
+	switch {
+	case lostCount >= r.majority:
+		return WaitReasonLostMajority
+	case deniedCount >= r.majority:
+		return WaitReasonClonedDirectory
+	}
+	return r.findDiskWaitReason()
+}
 
 // ListContradictingPeers returns the peers whose commit positions show that their logs and this one have different histories.
 func (r *Replica) ListContradictingPeers() (peers []VoterID) {

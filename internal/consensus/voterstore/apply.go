@@ -40,7 +40,7 @@ func (s *Store) applyWrites(writes []raft.DiskWrite) error {
 		// The marker may be the only evidence of a loss, so it stays until the state records that.
 		if state := writes[0].State; s.marker.isValid && state != nil && state.HasLostData {
 			s.marker.isValid = false // It must not be rewritten to describe this disk.
-			if err := s.writeState(state, false, false); err != nil {
+			if err := s.writeState(state, false); err != nil {
 				return err
 			}
 		}
@@ -56,7 +56,7 @@ func (s *Store) applyWrites(writes []raft.DiskWrite) error {
 	for len(remaining) > 0 {
 		s.retrySequence = remaining[0].Sequence
 		batches, writeCount := mergeBatches(remaining)
-		if err := s.writeState(remaining[0].State, len(batches) > 0, remaining[0].IsVerified); err != nil {
+		if err := s.writeState(remaining[0].State, len(batches) > 0); err != nil {
 			return err
 		}
 		if err := s.writeBatches(batches); err != nil {
@@ -94,7 +94,7 @@ func mergeBatches(writes []raft.DiskWrite) (batches []event.Batch, writeCount in
 
 // writeState stores state unless it is nil or unchanged. Before the first batch it stores a
 // record in any case, because a log without one counts as a loss.
-func (s *Store) writeState(state *raft.HardState, hasBatches, isVerified bool) error {
+func (s *Store) writeState(state *raft.HardState, hasBatches bool) error {
 	isStored := s.state.current.stateCounter > 0
 	if state == nil && (isStored || !hasBatches) {
 		return nil
@@ -103,10 +103,7 @@ func (s *Store) writeState(state *raft.HardState, hasBatches, isVerified bool) e
 	if state != nil {
 		record.hardState = *state
 	}
-	if isVerified {
-		record.verifiedIdentity = s.hashIdentity(&record.hardState)
-	}
-	if isStored && record.hardState == s.state.current.hardState && record.verifiedIdentity == s.state.current.verifiedIdentity {
+	if isStored && record.hardState == s.state.current.hardState {
 		return nil
 	}
 	if err := s.log.SetClusterID(record.hardState.ClusterID); err != nil {

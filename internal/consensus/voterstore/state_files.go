@@ -2,7 +2,6 @@ package voterstore
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,9 +15,6 @@ import (
 
 // stateFileBytes is allocated for each copy at the first open, so that later writes need no space.
 const stateFileBytes = 4096
-
-// stateTrailerBytes at the end of a state file hold stateRecord.verifiedIdentity.
-const stateTrailerBytes = 8
 
 var stateFileNames = [2]string{"state-1", "state-2"}
 
@@ -35,12 +31,9 @@ type stateCopies [len(stateFileNames)]stateCopy
 
 // encodeStateFile pads the record with zeros. For a write of part of a page the kernel first reads
 // that page, so such a write could never replace an unreadable sector.
-//
-// Earlier releases ignore the trailer, and may erase it. It needs no checksum: a damaged or outdated one matches no stored incarnation.
 func encodeStateFile(record *stateRecord) []byte {
 	contents := vfs.EncodeChecksummed(record.encode())
-	contents = append(contents, make([]byte, max(stateFileBytes-stateTrailerBytes-len(contents), 0))...)
-	return binary.LittleEndian.AppendUint64(contents, record.verifiedIdentity)
+	return append(contents, make([]byte, max(stateFileBytes-len(contents), 0))...)
 }
 
 func readStateCopies(fileSystem vfs.FS, dataDirectory string) (copies stateCopies, err error) {
@@ -58,8 +51,6 @@ func readStateCopies(fileSystem vfs.FS, dataDirectory string) (copies stateCopie
 			current.isDamaged = isUnreadable || bytes.Count(contents, []byte{0}) < len(contents)
 		} else if current.record, err = decodeStateRecord(payload); err != nil {
 			return stateCopies{}, fmt.Errorf("read %s: %w", current.path, err)
-		} else {
-			current.record.verifiedIdentity = binary.LittleEndian.Uint64(contents[len(contents)-stateTrailerBytes:])
 		}
 	}
 	return copies, nil
@@ -123,7 +114,7 @@ func (s *stateFiles) open(config *Config) (isUnreadable bool, err error) {
 // restoreCopies overwrites each copy that does not hold the current record.
 func (s *stateFiles) restoreCopies(copies *stateCopies) error {
 	for i := range copies {
-		if stored := &copies[i].record; stored.stateCounter != s.current.stateCounter || stored.verifiedIdentity != s.current.verifiedIdentity {
+		if copies[i].record.stateCounter != s.current.stateCounter {
 			if err := vfs.WriteAndSync(s.files[i], encodeStateFile(&s.current), 0); err != nil {
 				return vfs.WrapWriteFailure(err)
 			}

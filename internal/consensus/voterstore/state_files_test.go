@@ -1,6 +1,8 @@
 package voterstore
 
 import (
+	"math"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -56,31 +58,44 @@ func TestUnreadableStateFileIsOverwritten(t *testing.T) {
 	}
 }
 
-func TestOnlyAVerifiedWriteOrAMarkerVerifiesAnIncarnation(t *testing.T) {
-	requireAfterReboot := func(host machine, step string, expected bool) {
-		t.Helper()
-		if _, image := host.cloneAfterPowerLoss(1).openStore(t, raft.FreshnessUnknown); image.IsIncarnationUnverified != expected {
-			t.Errorf("after %s, IsIncarnationUnverified is %t", step, !expected)
+func TestStateFileHasVersion2OnlyWithAnEpoch(t *testing.T) {
+	host, store := startVoter(t, ExtendLog(nil, 1, 3, 1))
+	state := newState(4)
+	for version, epochs := range []raft.Epochs{1: {}, 2: {Current: 7, Known: [96]raft.Epoch{9, 7}}} {
+		if version == 0 {
+			continue
+		}
+		state.Epochs = epochs
+		applyVerified(t, store, state, nil)
+		if actual := store.state.current.encode()[0]; int(actual) != version {
+			t.Errorf("with epoch %d the version is %d, expected %d", epochs.Current, actual, version)
+		}
+		if _, image := host.clone().openStore(t, raft.FreshnessProven); image.State != *state {
+			t.Errorf("version %d reads %+v, expected %+v", version, image.State, *state)
 		}
 	}
-	host, store := startVoter(t, ExtendLog(nil, 1, 3, 1))
-	requireAfterReboot(host, "a verified write", false)
+}
 
-	record := store.state.current
-	record.verifiedIdentity = 0
-	RequireNoError(t, store.state.write(record))
-	requireAfterReboot(host, "a write of an earlier release", true)
-	host = host.clone()
-	store, _ = host.openStore(t, raft.FreshnessProven)
-	requireAfterReboot(host, "a start with a marker", false)
-	host.clone().openStore(t, raft.FreshnessProven)
+func TestLargestStateFitsItsFile(t *testing.T) {
+	record := stateRecord{name: strings.Repeat("n", 255), hardState: raft.HardState{Epochs: raft.Epochs{Current: 2}}}
+	for id := range record.hardState.Vector {
+		record.voterNames = append(record.voterNames, record.name)
+		record.hardState.Vector[id] = raft.Incarnation{Number: math.MaxUint64, Address: strings.Repeat("a", 255) + ":65535"}
+	}
+	for i := range record.hardState.Epochs.Known {
+		record.hardState.Epochs.Known[i] = 2
+	}
+	if size := len(encodeStateFile(&record)); size != stateFileBytes {
+		t.Errorf("the file has %d bytes, expected the %d that are preallocated", size, stateFileBytes)
+	}
+}
 
-	state := newState(4)
-	RequireNoError(t, store.Apply([]raft.DiskWrite{{State: state}}))
-	requireAfterReboot(host, "an unverified write of the same incarnation", false)
-	state.Vector[1].Number++
-	RequireNoError(t, store.Apply([]raft.DiskWrite{{State: state}}))
-	requireAfterReboot(host, "an unverified write of a new incarnation", true)
-	applyVerified(t, store, state, nil)
-	requireAfterReboot(host, "a verified write of the same state", false)
+func TestCopiedDirectoryKeepsItsLogAndLosesItsSlot(t *testing.T) {
+	batches := ExtendLog(nil, 1, 3, 1)
+	host, store := startVoter(t, batches)
+	RequireNoError(t, store.recordCopiedDirectory())
+	reopened, image := host.clone().openStore(t, raft.FreshnessUnknown)
+	if !image.State.HasLostData || image.State.Vector[store.voterIndex].Nonce != 0 || reopened.Log().LogPosition() != batches[len(batches)-1].LogPosition() {
+		t.Errorf("the copy has the state %+v and ends at %+v, expected a known loss, no incarnation and the whole log", image.State, reopened.Log().LogPosition())
+	}
 }

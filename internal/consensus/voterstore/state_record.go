@@ -6,7 +6,11 @@ import (
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 )
 
-const stateVersion = 1
+// The versions of a state file. A record has the second from wire.FeatureLevel4 on, so that v0.3.0 can open the directory until then.
+const (
+	stateVersion           = 1
+	stateVersionWithEpochs = 2
+)
 
 // stateRecord is the contents of a state file. The zero counter means that none was written.
 type stateRecord struct {
@@ -23,8 +27,6 @@ type stateRecord struct {
 	// logBase is the committed log position through which the log needs no batch, or zero.
 	logBase   event.LogPosition
 	hardState raft.HardState
-	// verifiedIdentity is Store.hashIdentity of the last state in which this voter was verified, or 0. It is not part of the payload; see encodeStateFile.
-	verifiedIdentity uint64
 }
 
 // encode returns the payload of a state file, which vfs.EncodeChecksummed frames:
@@ -33,7 +35,11 @@ type stateRecord struct {
 //	state counter uvarint | log counter base uvarint | truncate from uvarint | log base log position | raft.HardState
 func (r *stateRecord) encode() []byte {
 	var encoder wire.Encoder
-	encoder.PutUint8(stateVersion)
+	if r.hardState.Epochs.Current == 0 {
+		encoder.PutUint8(stateVersion)
+	} else {
+		encoder.PutUint8(stateVersionWithEpochs)
+	}
 	encoder.PutString(r.name)
 	encoder.PutUvarint(uint64(len(r.voterNames)))
 	for _, name := range r.voterNames {
@@ -49,7 +55,12 @@ func (r *stateRecord) encode() []byte {
 
 func decodeStateRecord(payload []byte) (stateRecord, error) {
 	decoder := wire.NewDecoder(payload)
-	decoder.ReadVersion("state file", stateVersion)
+	hasEpochs := len(payload) > 0 && payload[0] != stateVersion
+	if hasEpochs {
+		decoder.ReadVersion("state file", stateVersionWithEpochs)
+	} else {
+		decoder.ReadVersion("state file", stateVersion)
+	}
 	record := stateRecord{name: decoder.ReadString()}
 	for range decoder.ReadCount() {
 		record.voterNames = append(record.voterNames, decoder.ReadString())
@@ -58,6 +69,6 @@ func decodeStateRecord(payload []byte) (stateRecord, error) {
 	record.logCounterBase = decoder.ReadUvarint()
 	record.truncateFrom = event.Index(decoder.ReadUvarint())
 	record.logBase = event.DecodeLogPosition(decoder)
-	record.hardState = raft.DecodeHardState(decoder)
+	record.hardState = raft.DecodeHardState(decoder, hasEpochs)
 	return record, decoder.Finish()
 }

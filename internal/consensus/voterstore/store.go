@@ -160,23 +160,27 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 		// can acknowledge that data without another write, so the marker must cover it now.
 		err = s.marker.write(s.describeDisk())
 	}
-	if err == nil && freshness == raft.FreshnessProven && s.isIncarnationUnverified() {
-		// Every release writes a marker only while it is verified.
-		err = s.writeState(&s.state.current.hardState, false, true)
-	}
 	if err == nil && freshness != raft.FreshnessLost {
 		// No record states that the batches of an interrupted write are durable, and this process can acknowledge them without another write.
 		_ = s.RecordSyncedIndex() // The driver repeats the write, and reports its error.
 	}
 	return raft.DiskImage{
 		State: s.state.current.hardState, Committed: recovery.Committed, Tail: recovery.Tail, Freshness: freshness, RestoredFrom: s.origin.source,
-		RestoreSibling: s.origin.sibling, IsIncarnationUnverified: s.isIncarnationUnverified(),
+		RestoreSibling: s.origin.sibling,
 	}, err
 }
 
-func (s *Store) isIncarnationUnverified() bool {
-	record := &s.state.current
-	return record.hardState.IsEstablished && record.verifiedIdentity != s.hashIdentity(&record.hardState)
+// recordCopiedDirectory durably makes a file-level copy a learner with a known loss. It must precede the write of a new directory ID.
+func (s *Store) recordCopiedDirectory() error {
+	record := s.state.current
+	if record.hardState.ClusterID.IsZero() {
+		return nil
+	}
+	record.hardState.DisownSlot(raft.VoterID(s.voterIndex))
+	if err := s.state.write(record); err != nil {
+		return err
+	}
+	return s.marker.remove()
 }
 
 // Log returns the stored batches. Callers only read from it.

@@ -69,7 +69,7 @@ type waiter struct {
 	result      chan raft.Summary
 }
 
-func newConsensus(host *member.Host, names []string, image raft.DiskImage, attestations raft.Attestations) *consensus {
+func newConsensus(host *member.Host, names []string, image raft.DiskImage, isAttested bool) *consensus {
 	c := &consensus{
 		names: names, self: raft.VoterID(slices.Index(names, host.Config.Name)),
 		memoryLimitBytes: host.Config.Memory.LimitBytes, scheduler: host.Scheduler,
@@ -79,7 +79,7 @@ func newConsensus(host *member.Host, names []string, image raft.DiskImage, attes
 	limits.BacklogBytes = cmp.Or(host.Config.Memory.BacklogBytes, limits.BacklogBytes)
 	c.node = node.NewConsensus(raft.Config{
 		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: limits,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Attestations: attestations,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), IsAttested: isAttested,
 	}, names, clock.Now(), image)
 	c.replica, c.node.ReplacesPausedLeader = c.node.Replica, host.Config.ReplacesPausedLeader
 	c.adoptClusterID()
@@ -141,9 +141,9 @@ func (c *consensus) applySummary(effects *node.Effects) {
 		c.logger.Info("voter phase changed", "phase", current.Phase, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}
 	// Members find voters' addresses through gossip, where a process must not keep another's name.
-	if current.IsDisplaced && !previous.IsDisplaced {
+	if current.IsInert && !previous.IsInert {
 		c.mesh.host.LeaveGossip()
-	} else if previous.IsDisplaced && !current.IsDisplaced {
+	} else if previous.IsInert && !current.IsInert {
 		c.mesh.host.RejoinGossip()
 	}
 	if current.IsCommitStalled != previous.IsCommitStalled && current.Leader == c.self {
@@ -195,10 +195,10 @@ func (c *consensus) getSummary() raft.Summary {
 	return c.node.Summary
 }
 
-func (c *consensus) getAttestations() raft.Attestations {
+func (c *consensus) isAttested() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.replica.GetAttestations()
+	return c.replica.IsAttested()
 }
 
 func (c *consensus) getName(id raft.VoterID) string {

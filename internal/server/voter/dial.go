@@ -17,9 +17,6 @@ import (
 
 func (m *mesh) maintainOutbound(ctx context.Context, id raft.VoterID, lane lane) {
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, minDialInterval) {
-		if m.isRetired() {
-			continue
-		}
 		if dialed, ok := m.dialUntilConnected(ctx, id, lane); ok {
 			m.useOutbound(ctx, id, lane, dialed)
 		}

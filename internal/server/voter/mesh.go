@@ -140,11 +140,11 @@ func (m *mesh) queueMessages(conns []*transport.Conn, effects *raft.Effects) []*
 }
 
 func (m *mesh) queueMessage(conns []*transport.Conn, conn *transport.Conn, message *raft.Message) []*transport.Conn {
-	if conn == nil || message.Kind.IsForwarding() && conn.Version() < wire.Version2 {
+	if conn == nil || conn.Version() < message.Kind.GetMinVersion() {
 		return conns
 	}
 	m.encoder.Buffer = m.encoder.Buffer[:0]
-	message.Encode(&m.encoder)
+	message.Encode(&m.encoder, conn.Version())
 	m.parts = append(m.parts[:0], m.encoder.Buffer)
 	if !transport.IsCopied(m.encoder.Buffer) {
 		m.encoder.Buffer = nil
@@ -161,9 +161,6 @@ func (m *mesh) queueMessage(conns []*transport.Conn, conn *transport.Conn, messa
 
 // serveConn is the handler of transport.ChannelRaft.
 func (m *mesh) serveConn(conn *transport.Conn) {
-	if m.isRetired() {
-		return
-	}
 	// The dialing side reports errors, and redials. It gets the voter set even if its name is not in it.
 	address, err := m.admitVoter(conn)
 	id := raft.VoterID(slices.Index(m.consensus.names, conn.Peer().Name))
@@ -177,9 +174,6 @@ func (m *mesh) serveConn(conn *transport.Conn) {
 	m.recordAdmission(id, conn, address)
 	_ = m.receiveMessages(conn, id)
 }
-
-// isRetired is true for a process that keeps no connection, so that the others reach the owner of its name.
-func (m *mesh) isRetired() bool { return m.consensus.getSummary().Phase == raft.PhaseRetired }
 
 // hasDivergedPeerLocked reports whether the last attempt to connect to some voter found another history.
 func (m *mesh) hasDivergedPeerLocked() bool {
@@ -219,7 +213,7 @@ func (m *mesh) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 			}
 			continue
 		}
-		message, err := raft.DecodeMessage(frame.Payload)
+		message, err := raft.DecodeMessage(frame.Payload, conn.Version())
 		if err != nil {
 			return err
 		}
@@ -229,8 +223,6 @@ func (m *mesh) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 		if message.From == id {
 			nonce = message.Nonce
 		}
-		if m.consensus.handleMessage(conn, &message); message.Kind == raft.KindKeepalive && m.isRetired() {
-			return errors.New("this voter has retired")
-		}
+		m.consensus.handleMessage(conn, &message)
 	}
 }

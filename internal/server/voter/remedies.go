@@ -31,12 +31,6 @@ const contradictionText = "this voter's log conflicts with events that these vot
 	"a copy of the cluster or an image, so an attestation would be false and can lose acknowledged events. Restart the voter that has such a directory " +
 	"with its own or an empty one. Empty a directory only if you know that it is such a copy"
 
-const interruptedRecoveryText = "this voter's last recovery did not complete, or an earlier release used its data directory last, " +
-	"which below feature level 3 can hide a replacement that acknowledged events"
-
-const noReplacementText = "only if you know that no other data directory has run under this voter's name since this one last served, " +
-	"run `quorlog recover --attest-not-replaced NAME`, while most voters run"
-
 const incompleteRestoreText = "If a voter has an incomplete copy of the result of `quorlog restore`, stop it, " +
 	"empty its data and runtime directories, and copy the result again"
 
@@ -58,46 +52,14 @@ var remedies = map[raft.WaitReason]remedy{
 		text:            "this voter's disk lost data, and too few intact voters are reachable to restore it; start MISSING",
 		noneMissingText: "this voter's disk lost data; " + allAnswerText,
 	},
-	raft.WaitReasonPossibleReplacement: {
-		text: "another voter last knew this voter's name at another address, so a replacement with an earlier release " +
-			"may have acknowledged events that this disk lacks; start MISSING",
-		noneMissingText: "another voter last knew this voter's name at another address; " + allAnswerText,
-	},
-	raft.WaitReasonInterruptedRecovery: {
-		text:            interruptedRecoveryText + "; start MISSING, or repair their disks; " + noReplacementText,
-		noneMissingText: interruptedRecoveryText + "; " + allAnswerText + "; " + noReplacementText,
-		attestation:     service.AttestNotReplaced,
-	},
 	raft.WaitReasonUnansweredFence: {
 		text:        unansweredFenceText + ", or attest with `quorlog recover` that no voter's disk was restored from an image",
 		attestation: service.AttestNotRestored,
 	},
 	raft.WaitReasonUnansweredFenceAfterLoss: {text: unansweredFenceText},
-	raft.WaitReasonTakeover: {
-		text: "another data directory has run under this voter's name, and may hold the last copy of acknowledged events; start that machine " +
-			"or the missing voters, remove any directory that comes from a copy of the cluster, or attest with `quorlog recover` that the other is permanently lost",
-		attestation: service.AttestTakeover,
-	},
-	raft.WaitReasonUnprovenOrigin: {
-		text: "this voter's log is ahead of the others', and they cannot confirm that its data directory is not from a copy of the cluster; " +
-			"if it is, put this voter's own directory back, because a takeover would replace the cluster's events with the copy's; " +
-			"only if you know that it is not, run `quorlog recover --attest-not-copied NAME`, which includes a takeover: " +
-			"it also attests that no other directory has run under this name, or that the other is permanently lost",
-		attestation: service.AttestNotCopied,
-	},
-	raft.WaitReasonCopiedDirectory: {text: "this voter's data directory comes from a copy of the cluster: most voters never ran with it, and its log would replace " +
-		"events that they hold; restart this voter with its own directory or an empty one. If instead most voters have lost their disks, run `quorlog restore`"},
 	raft.WaitReasonLostMajority: {text: "a majority of the voters lost their disks, so acknowledged events may be missing and the cluster has stopped; " +
 		"put the original data directory of one of them back and restart it, or else run `quorlog restore` on the directories that survive"},
 	raft.WaitReasonNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},
-	raft.WaitReasonRetired: {
-		text:        "another process has taken over this voter's name; stop this one, or stop the other and restart this one, which then recovers",
-		attestation: service.AttestTakeover,
-	},
-	raft.WaitReasonNameInUse: {
-		text:        "another running process has this voter's name; stop this one, or stop the other, after which this one takes over",
-		attestation: service.AttestTakeover,
-	},
 	raft.WaitReasonUnconfirmedLog: {text: "this voter's log ends in batches that the other voters do not have; if that lasts beyond an election, its data " +
 		"directory comes from a copy of the cluster, so restart it with its own directory or an empty one"},
 	raft.WaitReasonForeignDirectory: {text: "this data directory is the result of a `quorlog restore` from which the running cluster did not start; " +
@@ -144,16 +106,11 @@ func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 	c := r.consensus
 	c.applyInput(func(clock.Instant) {
 		waitReason, _ := c.replica.FindWaitReason()
-		switch remedy, _ := c.findRemedyLocked(waitReason); {
-		case attestation == "" || attestation != remedy.attestation:
+		if remedy, _ := c.findRemedyLocked(waitReason); attestation == "" || attestation != remedy.attestation {
 			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.names[c.self], attestation)
 			return
-		case attestation == service.AttestNotRestored:
-			c.replica.AttestIntact()
-		default:
-			// The replica applies it to waitReason, whose question the request has named.
-			c.replica.AttestTakeover()
 		}
+		c.replica.AttestIntact()
 		c.logger.Warn("an operator attested", "attestation", attestation)
 	})
 	return err

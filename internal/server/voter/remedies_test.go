@@ -10,20 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 )
 
-func TestOriginAndReplacementQuestionsHaveTheirOwnAttestations(t *testing.T) {
-	expected := map[raft.WaitReason]service.Attestation{
-		raft.WaitReasonUnprovenOrigin:      service.AttestNotCopied,
-		raft.WaitReasonInterruptedRecovery: service.AttestNotReplaced,
-	}
-	for waitReason, found := range remedies {
-		for question, attestation := range expected {
-			if (found.attestation == attestation) != (waitReason == question) {
-				t.Errorf("wait reason %v accepts %q, expected %q for wait reason %v alone", waitReason, found.attestation, attestation, question)
-			}
-		}
-	}
-}
-
 func TestNotRestoredIsNotOfferedBesideADivergedPeer(t *testing.T) {
 	for _, waitReason := range []raft.WaitReason{raft.WaitReasonUnprovenDisk, raft.WaitReasonUnansweredFence} {
 		c := &consensus{names: []string{"a", "b", "c"}, mesh: &mesh{}}

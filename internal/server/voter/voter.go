@@ -29,10 +29,10 @@ import (
 
 // Run serves until ctx ends or the disk fails. A leader transfers leadership before it stops.
 func Run(ctx context.Context, config member.Config) error {
-	var attestations raft.Attestations
+	var isAttested bool
 	config.Retained = &member.RetainedState{}
 	for {
-		if err := runUntilCheckpoint(ctx, config, &attestations); !errors.Is(err, errCheckpointStaged) {
+		if err := runUntilCheckpoint(ctx, config, &isAttested); !errors.Is(err, errCheckpointStaged) {
 			return err
 		}
 		if !waitUntilUnlocked(ctx, config.DataDirectory) {
@@ -41,8 +41,8 @@ func Run(ctx context.Context, config member.Config) error {
 	}
 }
 
-// runUntilCheckpoint starts with attestations, and replaces them with those that still hold when it returns.
-func runUntilCheckpoint(ctx context.Context, config member.Config, attestations *raft.Attestations) error {
+// runUntilCheckpoint starts with the attestation isAttested, and stores whether it still holds when it returns.
+func runUntilCheckpoint(ctx context.Context, config member.Config, isAttested *bool) error {
 	host, err := member.Open(config)
 	if err != nil {
 		return err
@@ -57,11 +57,11 @@ func runUntilCheckpoint(ctx context.Context, config member.Config, attestations 
 	if err != nil {
 		return err
 	}
-	c, err := assembleConsensus(host, names, store, image, *attestations)
+	c, err := assembleConsensus(host, names, store, image, *isAttested)
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
-	defer func() { *attestations = c.getAttestations() }()
+	defer func() { *isAttested = c.isAttested() }()
 
 	serving, stopServing := context.WithCancelCause(context.Background())
 	defer stopServing(nil)
@@ -74,7 +74,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config, attestations 
 	host.Metrics.RegisterBackgroundSpeed(host.Scheduler.GetRelativeSpeed)
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
-	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run, c.comparePeerLogs} {
+	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run} {
 		defer member.StartComponent(run)()
 	}
 	go c.tieredLog.runArchiver(serving, stopServing)
@@ -134,9 +134,9 @@ func openStore(ctx context.Context, host *member.Host, names []string) (store *v
 	}
 }
 
-func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage, attestations raft.Attestations) (c *consensus, err error) {
+func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage, isAttested bool) (c *consensus, err error) {
 	config := host.Config
-	c = newConsensus(host, names, image, attestations)
+	c = newConsensus(host, names, image, isAttested)
 	if c.tieredLog, err = newTieredLog(host, store, c, image); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,123 @@
+package raft
+
+import (
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// Epoch names a cold start: a fence without a trusted report, which needs every voter. It is the nonce of the process that fenced.
+//
+// A block-level clone of the cluster has no markers, so it begins with a cold start that the original's voters never stored.
+// Zero means that the directory has not run at wire.FeatureLevel4.
+type Epoch uint64
+
+// firstEpoch precedes the first cold start. Every voter knows it without a write, so a power cut cannot leave it with one witness.
+const firstEpoch Epoch = 1
+
+// maxKnownEpochCount lets the epochs fit a state file. A cold start adds about one for each voter.
+const maxKnownEpochCount = 96
+
+// Epochs is the durable record of cold starts.
+type Epochs struct {
+	// Current is the cold start that this directory's log and vector descend from.
+	Current Epoch
+	// Known has the newest first, and is padded with zeros.
+	Known [maxKnownEpochCount]Epoch
+}
+
+func (e *Epochs) contains(epoch Epoch) bool {
+	return epoch <= firstEpoch || epoch == e.Current || slices.Contains(e.Known[:], epoch)
+}
+
+// add evicts the oldest epoch that is neither Current nor in inUse.
+func (e *Epochs) add(epoch Epoch, inUse []Epoch) {
+	if epoch <= firstEpoch || slices.Contains(e.Known[:], epoch) {
+		return
+	}
+	evicted := len(e.Known) - 1
+	for e.Known[evicted] != 0 && (e.Known[evicted] == e.Current || slices.Contains(inUse, e.Known[evicted])) {
+		evicted--
+	}
+	copy(e.Known[1:], e.Known[:evicted])
+	e.Known[0] = epoch
+}
+
+func (e *Epochs) listKnown() []Epoch {
+	if count := slices.Index(e.Known[:], 0); count >= 0 {
+		return slices.Clone(e.Known[:count])
+	}
+	return slices.Clone(e.Known[:])
+}
+
+// Encode writes:
+//
+//	current u64 | count uvarint | known u64...
+func (e *Epochs) Encode(encoder *wire.Encoder) {
+	encoder.PutUint64(uint64(e.Current))
+	encodeEpochList(encoder, e.listKnown())
+}
+
+// DecodeEpochs reads what Epochs.Encode wrote.
+func DecodeEpochs(decoder *wire.Decoder) Epochs {
+	epochs := Epochs{Current: Epoch(decoder.ReadUint64())}
+	copy(epochs.Known[:], decodeEpochList(decoder))
+	return epochs
+}
+
+func encodeEpochList(encoder *wire.Encoder, epochs []Epoch) {
+	encoder.PutUvarint(uint64(len(epochs)))
+	for _, epoch := range epochs {
+		encoder.PutUint64(uint64(epoch))
+	}
+}
+
+func decodeEpochList(decoder *wire.Decoder) (epochs []Epoch) {
+	for range decoder.ReadCount() {
+		epochs = append(epochs, Epoch(decoder.ReadUint64()))
+	}
+	if len(epochs) > maxKnownEpochCount || slices.Contains(epochs, 0) {
+		decoder.Failf("the list of %d epochs has a zero or exceeds the limit of %d", len(epochs), maxKnownEpochCount)
+	}
+	return epochs
+}
+
+// hasEpoch is true from wire.FeatureLevel4 on.
+func (r *Replica) hasEpoch() bool { return r.state.Epochs.Current != 0 }
+
+// setEpoch takes an epoch that needs no witness. The caller persists the state.
+func (r *Replica) setEpoch(epoch Epoch) {
+	r.addKnownEpoch(epoch)
+	r.state.Epochs.Current, r.epochProof.isConfirmed = epoch, true
+}
+
+func (r *Replica) addKnownEpoch(epoch Epoch) { r.state.Epochs.add(epoch, r.epochProof.statedEpochs[:]) }
+
+// adoptInitialEpoch gives a directory without an epoch that of a confirmed peer, or firstEpoch.
+// The write precedes every batch from that peer, so that an empty directory in a clone becomes a clone's.
+func (r *Replica) adoptInitialEpoch(epoch Epoch) {
+	if !r.hasEpoch() && epoch != 0 && r.state.IsEstablished {
+		r.setEpoch(epoch)
+		r.persistState()
+	}
+}
+
+// updateEpoch follows a complete fence. It starts an epoch only if every peer has stored it, which an untrusted one does before it reports.
+func (r *Replica) updateEpoch(reports *[MaxVoters]report) {
+	if !r.hasEpoch() {
+		return
+	}
+	next := r.state.Epochs.Current
+	if !r.isTrusted() && r.countPeers(func(id VoterID) bool { return slices.Contains(reports[id].knownEpochs, Epoch(r.nonce)) }) == len(r.peerIDs) {
+		next = Epoch(r.nonce)
+	}
+	for _, reply := range reports {
+		if reply.flags.Has(FlagTrusted) && reply.epoch != 0 {
+			next = reply.epoch
+		}
+		for _, known := range slices.Backward(reply.knownEpochs) {
+			r.addKnownEpoch(known)
+		}
+	}
+	r.setEpoch(next)
+}

@@ -1,0 +1,90 @@
+package raft
+
+// epochProof shows that a directory without a marker did not run in a clone of the cluster. Until then the voter
+// exchanges only KindEpochQuery and KindEpochReply, so a clone's terms, batches and incarnations reach no other voter.
+//
+// Every voter stored a true epoch and only a minority has lost it, so majority-1 peers list the epoch of an intact directory.
+// A clone's directory is a lost disk itself, so at most majority-2 running peers are its witnesses.
+type epochProof struct {
+	isConfirmed bool
+	// round numbers this process's queries.
+	round   uint64
+	answers [MaxVoters]epochAnswer
+	// statedEpochs has the epoch in each peer's latest message.
+	statedEpochs [MaxVoters]Epoch
+}
+
+// epochAnswer is the latest reply of one process, which ran when each query after firstRound, through lastRound, was sent.
+type epochAnswer struct {
+	report
+	firstRound, lastRound uint64
+}
+
+func (r *Replica) isEpochConfirmed() bool {
+	return r.epochProof.isConfirmed || r.state.Epochs.Current <= firstEpoch || r.config.VoterCount == 1
+}
+
+func (r *Replica) sendEpochQueries() {
+	r.epochProof.round++
+	r.broadcastMessage(Message{Kind: KindEpochQuery, Round: r.epochProof.round})
+}
+
+func (r *Replica) handleEpochQuery(query *Message) {
+	isKnown := flagIf(r.state.Epochs.contains(query.Epoch), FlagGranted)
+	r.replyToProcess(query, Message{Kind: KindEpochReply, Round: query.Round, RequesterNonce: query.Nonce, Flags: isKnown})
+}
+
+func (r *Replica) handleEpochReply(reply *Message) {
+	if r.isEpochConfirmed() || reply.RequesterNonce != r.nonce {
+		return
+	}
+	answer := &r.epochProof.answers[reply.From]
+	isNew := answer.nonce != reply.Nonce
+	if isNew {
+		*answer = epochAnswer{firstRound: r.epochProof.round}
+	}
+	answer.report, answer.lastRound = r.newReport(reply), max(answer.lastRound, reply.Round)
+	switch {
+	case reply.Flags.Has(FlagGranted) && reply.Flags.Has(FlagTrusted) || r.hasSimultaneousWitnesses():
+		r.confirmEpoch()
+	case r.mayLeaveEpoch(reply):
+		r.state = HardState{ClusterID: r.state.ClusterID, IsEstablished: true, Term: r.state.Term, HasLostData: true}
+		r.announced = Incarnation{}
+		r.adoptInitialEpoch(reply.Epoch)
+		r.confirmEpoch()
+	case isNew && reply.Flags.Has(FlagGranted):
+		r.sendEpochQueries()
+	}
+}
+
+func (r *Replica) confirmEpoch() {
+	r.epochProof.isConfirmed = true
+	r.startAsking()
+}
+
+// hasSimultaneousWitnesses requires that the witnesses ran at one moment, because only then the limit on lost disks applies to them.
+// Otherwise a clone's directory could confirm this one, be removed, and a second one could take the other witness's slot.
+func (r *Replica) hasSimultaneousWitnesses() bool {
+	answers := &r.epochProof.answers
+	return r.countPeers(func(candidate VoterID) bool {
+		round := answers[candidate].lastRound
+		return r.isMajorityWithSelf(func(id VoterID) bool {
+			return answers[id].flags.Has(FlagGranted) && answers[id].firstRound < round && round <= answers[id].lastRound
+		})
+	}) > 0
+}
+
+// countDenials counts the running peers that lack this voter's epoch, and whose flags satisfy predicate.
+func (r *Replica) countDenials(predicate func(Flags) bool) int {
+	return r.countPeers(func(id VoterID) bool {
+		answer := &r.epochProof.answers[id]
+		return answer.nonce != 0 && r.now.Sub(answer.receivedAt) <= PauseTimeout && !answer.flags.Has(FlagGranted) && predicate(answer.flags)
+	})
+}
+
+// mayLeaveEpoch reports whether a directory that a trusted majority denies can continue as an empty one does, with its log.
+// That log must be behind a committed batch, so that it never wins against the log of an intact voter.
+func (r *Replica) mayLeaveEpoch(reply *Message) bool {
+	isTrusted := func(flags Flags) bool { return flags.Has(FlagTrusted) }
+	return isTrusted(reply.Flags) && reply.Epoch != 0 && r.countDenials(isTrusted) >= r.majority && r.log.getLast().IsBehind(reply.Commit)
+}
