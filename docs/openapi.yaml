@@ -226,6 +226,26 @@ paths:
           description: This member's own view
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/voters/{slot}:
+    parameters:
+      - {name: slot, in: path, required: true, description: The voter's index in the assignments of /v1/status, schema: {type: integer, minimum: 0, maximum: 4}}
+    put:
+      operationId: assignVoter
+      summary: Replace, move or rename a voter
+      description: >-
+        Send it to any voter, with an admin token. Repeat it until the response is 200, because the leader abandons an
+        uncommitted assignment 10 s after the last request.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AssignRequest"}}}
+      responses:
+        "200":
+          description: The process owns the slot and votes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AssignProgress"}}}
+        "202":
+          description: The assignment is in progress.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AssignProgress"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/replicas:
     get:
       operationId: listReplicas
@@ -592,6 +612,8 @@ components:
         allows_unpinned_reads: {type: boolean}
         voters: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
         warnings: {type: array, items: {type: string}}
+        assignments: {type: array, items: {$ref: "#/components/schemas/VoterAssignment"}}
+        learners: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
         accepted_attestation: {type: string}
         commit_latency: {$ref: "#/components/schemas/LatencySummary"}
         appends: {$ref: "#/components/schemas/AppendCounts"}
@@ -600,6 +622,33 @@ components:
         archive: {$ref: "#/components/schemas/ArchiveStatus"}
         key_index: {$ref: "#/components/schemas/KeyIndexStatus"}
         credentials: {$ref: "#/components/schemas/CredentialsStatus"}
+    VoterAssignment:
+      type: object
+      required: [generation, name, address]
+      properties:
+        generation: {type: integer, format: int64}
+        version: {type: integer, format: int64}
+        name: {type: string}
+        directory_id: {type: string}
+        address: {type: string}
+        zone: {type: string}
+    AssignRequest:
+      type: object
+      required: [if_generation]
+      properties:
+        if_generation: {type: integer, format: int64, description: The slot's generation before the change. Another one gets version_conflict.}
+        address: {type: string, description: The advertised address of the process. The default is the slot's.}
+        name: {type: string, description: The name of the process. The default is the slot's.}
+        zone: {type: string}
+    AssignProgress:
+      type: object
+      required: [state, detail, assignment]
+      properties:
+        state: {type: string, enum: [waiting, copying, recovering, done]}
+        detail: {type: string}
+        assignment: {$ref: "#/components/schemas/VoterAssignment"}
+        copied_batch_count: {type: integer, format: int64}
+        committed_batch_count: {type: integer, format: int64}
     CommitBlocker:
       type: object
       required: [name, cause]

@@ -73,6 +73,9 @@ func newServeCommand() *cobra.Command {
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "on a follower or gateway: `ADDRESS,...` of any members")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for a voter's log or a follower's cache")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", "", "`DIR` for a voter's freshness marker, which no backup may include (default in "+sharedMemoryDirectory+")")
+	// It is off because it lets a file-level copy pass for the original. Turn it on only where a remount changes inode numbers.
+	// See journal/voter-assignments.md.
+	flags.BoolVar(&config.SkipsDirectoryCheck, "skip-directory-check", false, "on a voter: do not check whether --data-dir is a copy, for file systems without stable inode numbers")
 	flags.Var((*byteSize)(&options.memory.LimitBytes), "memory-limit", "memory from which caches and queues are sized (default the cgroup's limit, or the machine's memory)")
 	flags.Var((*byteSize)(&options.memory.TailBytes), "tail-size", "memory for the newest events (default up to 64MiB on a voter, up to 256MiB on a follower, 4MiB on a gateway)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "disk space for a follower's cache")

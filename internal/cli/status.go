@@ -56,6 +56,9 @@ func printReport(output io.Writer, report clusterReport) error {
 	for _, voter := range report.Voters {
 		voterRows = append(voterRows, formatVoterRow(voter))
 	}
+	for _, learner := range report.Learners {
+		voterRows = append(voterRows, []string{learner.Name, learner.Address, "learner", "", "", "", "", "", ""})
+	}
 	if err := printTable(output, voterRows); err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ type clusterReport struct {
 	WaitingFor []string      `json:"waiting_for"`
 	Warnings   []string      `json:"warnings"`
 	Voters     []voterReport `json:"voters"`
+	// Learners run without a slot.
+	Learners []service.Endpoint `json:"learners"`
 	// FeatureLevel is the highest that a voter reports.
 	FeatureLevel wire.FeatureLevel `json:"feature_level"`
 	// Cursors is one voter's view.
@@ -136,7 +138,7 @@ func buildReport(members []service.Member, voters []voterReport) clusterReport {
 	if report.HasQuorum = quorumCount > len(report.Voters)/2; !report.HasQuorum {
 		report.Leader = nil
 	}
-	report.Cursors = extractCursors(&report)
+	report.Learners, report.Cursors = listLearners(voters), extractCursors(&report)
 	for _, voter := range report.Voters {
 		report.Warnings = append(report.Warnings, voter.listWarnings()...)
 	}

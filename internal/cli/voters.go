@@ -110,7 +110,7 @@ type voterAssignment struct {
 	// addresses are the voters that can pass the request to the leader. The first is tried next.
 	addresses []string
 	// lastLine is the last report of progress.
-	lastLine                      string
+	lastLine                        string
 	lastProgressTime, lastPrintTime time.Time
 }
 
@@ -133,7 +133,7 @@ interrupted, run it again: the copy continues where it stopped.`,
 	flags.StringVar(&a.request.Address, "address", "", "advertised `ADDRESS` of the process (default the slot's)")
 	flags.StringVar(&a.request.Name, "name", "", "`NAME` of the process, to rename the voter")
 	flags.StringVar(&a.request.Zone, "zone", "", "`ZONE` to record for the voter (default the slot's)")
-	command.RunE = a.connection.bindInspectionClient(a.run)
+	command.RunE = a.connection.bindVoterClient(a.run)
 	return command
 }
 

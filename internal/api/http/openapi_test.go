@@ -69,6 +69,7 @@ func TestOpenAPIHasEveryFieldAndErrorCode(t *testing.T) {
 	schemas := loadOpenAPI(t).Components.Schemas
 	for name, body := range map[string]any{
 		"ReplicaReport": service.ReplicaReport{}, "Member": service.Member{}, "ElectionReport": service.ElectionReport{}, "Topic": service.Topic{}, "CursorWrite": cursorBody{},
+		"AssignRequest": assignmentBody{}, "AssignProgress": service.AssignProgress{},
 	} {
 		expectFieldsDocumented(t, name, schemas[name].Value, reflect.TypeOf(body))
 	}

@@ -37,6 +37,7 @@ var routes = map[string]*route{
 		delete: endpoint{(*handler).serveCursorWrite, []string{"if_version"}},
 	},
 	topicPathPrefix:   {get: endpoint{serve: (*handler).serveTopic}, put: endpoint{serve: (*handler).serveTopicCreation}},
+	voterPathPrefix:   {put: endpoint{serve: (*handler).serveVoterAssignment}},
 	"/v1/topics":      {get: endpoint{serve: (*handler).serveTopics}},
 	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},
 	"/v1/appends":     {post: endpoint{serve: (*handler).serveLineAppends}},
@@ -57,7 +58,7 @@ var routes = map[string]*route{
 }
 
 func findRoute(path string) *route {
-	for _, prefix := range [...]string{eventPathPrefix, cursorPathPrefix, topicPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
+	for _, prefix := range [...]string{eventPathPrefix, cursorPathPrefix, topicPathPrefix, voterPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
 		if strings.HasPrefix(path, prefix) {
 			return routes[prefix]
 		}

@@ -88,7 +88,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	case clientproto.KindAppend:
 		c.startAppend(request.ID, request.Append, request.ChainPosition, arrivalTime.Add(request.Timeout))
 	case clientproto.KindRead, clientproto.KindTail, clientproto.KindFind, clientproto.KindElections, clientproto.KindTransfer, clientproto.KindAttest,
-		clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics,
+		clientproto.KindAssignVoter, clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics,
 		clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		if c.queries == nil {
 			c.queries = newQueryRunner(c)

@@ -54,6 +54,8 @@ func (r *queryRunner) startQuery(request clientproto.Request) {
 		serve = r.serveElections
 	case clientproto.KindTransfer:
 		serve = r.serveTransfer
+	case clientproto.KindAssignVoter:
+		serve = r.serveAssignment
 	case clientproto.KindAttest:
 		serve = r.serveAttestation
 	case clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
@@ -109,6 +111,19 @@ func (r *queryRunner) serveTransfer(request *clientproto.Request) error {
 	leader, err := r.server.backend.TransferLeadership(r.ctx, request.Successor)
 	if err == nil {
 		r.sendDocument(request.ID, leader)
+	}
+	return err
+}
+
+func (r *queryRunner) serveAssignment(request *clientproto.Request) error {
+	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout)
+	defer cancel()
+	if err := r.conn.Grant().RequireLease(); err != nil {
+		return err
+	}
+	progress, err := r.server.backend.AssignVoter(ctx, *request.Assignment)
+	if err == nil {
+		r.sendDocument(request.ID, progress)
 	}
 	return err
 }

@@ -106,6 +106,14 @@ func (s VoterAssignments) FindSlot(name string) int {
 	return slices.IndexFunc(s, func(assignment VoterAssignment) bool { return assignment.Name == name })
 }
 
+// ListNames returns the owners' names in the order of their slots.
+func (s VoterAssignments) ListNames() (names []string) {
+	for _, assignment := range s {
+		names = append(names, assignment.Name)
+	}
+	return names
+}
+
 // ListEndpoints returns the owners in the order of their slots.
 func (s VoterAssignments) ListEndpoints() (endpoints []Endpoint) {
 	for _, assignment := range s {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -11,6 +12,11 @@ import (
 type Endpoint struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+}
+
+// Compare orders endpoints by name and address.
+func (e Endpoint) Compare(other Endpoint) int {
+	return cmp.Or(cmp.Compare(e.Name, other.Name), cmp.Compare(e.Address, other.Address))
 }
 
 // GetHost returns Address without its port. Members that advertise the same host share a machine.

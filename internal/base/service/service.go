@@ -27,6 +27,7 @@ type Backend struct {
 	ReplicaReporter
 	Recoverer
 	LeadershipTransferrer
+	VoterAssigner
 	HistoryGuard HistoryGuard
 	Resources    *budget.Resources
 	// ReadSupport may be nil.
@@ -98,17 +99,8 @@ type Inspector interface {
 // Attestation is an operator's statement that lets a waiting voter proceed.
 type Attestation string
 
-// The attestations of `quorlog recover`.
-const (
-	// AttestNotRestored states that the voter's disk was not restored from an image.
-	AttestNotRestored Attestation = "not_restored"
-	// AttestTakeover states that the machine that had this voter's name is permanently lost.
-	AttestTakeover Attestation = "takeover"
-	// AttestNotCopied states what AttestTakeover does, and that the voter's data directory does not come from a copy of the cluster.
-	AttestNotCopied Attestation = "not_copied"
-	// AttestNotReplaced states that no other data directory has run under the voter's name since this one last served.
-	AttestNotReplaced Attestation = "not_replaced"
-)
+// AttestNotRestored states that the voter's disk was not restored from an image.
+const AttestNotRestored Attestation = "not_restored"
 
 // Recoverer accepts attestations. Members other than waiting voters return problem.InvalidRequest.
 type Recoverer interface {

@@ -72,6 +72,10 @@ type Status struct {
 	FormerVoterAddresses []string `json:"-"`
 	// Voters has the voters at the addresses that this member uses. Up to v0.2.0, only voters set it.
 	Voters []Endpoint `json:"voters,omitempty"`
+	// Assignments is set on voters, and indexed by slot.
+	Assignments VoterAssignments `json:"assignments,omitempty"`
+	// Learners are the voter processes that are connected to this voter, and have no slot's name and address.
+	Learners []Endpoint `json:"learners,omitempty"`
 	// Warnings each name a condition that needs an operator, and its remedy.
 	Warnings []string `json:"warnings,omitempty"`
 	// AcceptedAttestation is the attestation that this waiting voter would act on, if any.

@@ -66,6 +66,9 @@ func (r *Replica) GetSummary() Summary {
 	return summary
 }
 
+// IsBootstrapping is a cheap test for PhaseBootstrapping.
+func (r *Replica) IsBootstrapping() bool { return r.phase == PhaseBootstrapping }
+
 // GetClusterID returns the cluster ID, or zero while it is provisional.
 func (r *Replica) GetClusterID() event.ClusterID {
 	if !r.state.IsEstablished {

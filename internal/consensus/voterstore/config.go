@@ -24,7 +24,7 @@ type Config struct {
 	PrepareRuntimeDirectory func() error
 	// BootID identifies the current boot of the kernel; see ReadBootID.
 	BootID string
-	// Name is one of VoterNames, whose order does not matter.
+	// Name is one of VoterNames, whose order does not matter. Both are the names with which the cluster was created, also after a rename.
 	Name       string
 	VoterNames []string
 	// SegmentBytes is the size of a segment file, or 0 for segment.DefaultSegmentBytes.
@@ -34,6 +34,9 @@ type Config struct {
 	// CanRecoverFromPeers, unless nil, reports whether a majority serves the cluster without this voter.
 	// Only then does Open take an unreadable end of the log for a loss. Otherwise it fails.
 	CanRecoverFromPeers func(event.ClusterID) bool
+	// IdentifyDirectory, unless nil, runs under the directory's lock. It calls recordCopy for a file-level copy.
+	// mustHaveID is true if a release with directory IDs has written the state.
+	IdentifyDirectory func(mustHaveID bool, recordCopy func() error) error
 }
 
 func (c *Config) validate() error {

@@ -1,6 +1,7 @@
 // Package voterstore is a voter's disk: it executes raft.DiskWrite and produces raft.DiskImage.
 //
 //	DATA/state-1, DATA/state-2   two copies of raft.HardState and of the voter's identity
+//	DATA/directory-id            see Config.IdentifyDirectory
 //	DATA/log/                    the segments of a segment.Log
 //	DATA/synced                  the end of the log when it was last idle
 //	DATA/checkpoint/             the files of a CheckpointCopy
@@ -109,6 +110,11 @@ func (s *Store) loadImage() (raft.DiskImage, error) {
 	}
 	if err := s.marker.load(s.isMarkerStale); err != nil {
 		return raft.DiskImage{}, err
+	}
+	if identify := s.config.IdentifyDirectory; identify != nil {
+		if err := identify(s.state.current.hardState.Epochs.Current != 0, s.recordCopiedDirectory); err != nil {
+			return raft.DiskImage{}, err
+		}
 	}
 	if s.origin, err = loadOrigin(s.config.FS, s.config.DataDirectory, &s.state.current); err != nil {
 		return raft.DiskImage{}, err

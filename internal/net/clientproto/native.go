@@ -51,6 +51,9 @@ const (
 	KindListTopics                             // KindDocument: []service.Topic
 )
 
+// KindAssignVoter is answered with KindDocument: service.AssignProgress. It exists from wire version 4.
+const KindAssignVoter transport.Kind = 33
+
 // IsTopicRequest reports whether kind is one of those.
 func IsTopicRequest(kind transport.Kind) bool {
 	return KindCreateTopic <= kind && kind <= KindListTopics

@@ -25,6 +25,7 @@ import (
 //	KindFind    request ID bytes | [expected offset plus 1, uvarint]
 //	KindAttest  attestation bytes
 //	KindTransfer  successor bytes
+//	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
 //	KindWriteCursor  see encodeCursorWrite
 //	KindCreateTopic, KindGetTopic  name bytes | partition count uvarint
@@ -53,6 +54,8 @@ type Request struct {
 	// Topic is set for KindCreateTopic, and with only Name for KindGetTopic.
 	Topic     *service.Topic
 	Successor string
+	// Assignment is set for KindAssignVoter.
+	Assignment *service.AssignRequest
 }
 
 // Encode appends the frame payload to buffer.
@@ -82,6 +85,8 @@ func (r *Request) Encode(buffer []byte) []byte {
 		if r.ExpectedOffset != nil {
 			encoder.PutUvarint(uint64(*r.ExpectedOffset) + 1)
 		}
+	case KindAssignVoter:
+		encodeAssignRequest(&encoder, r.Assignment)
 	case KindTransfer:
 		encoder.PutString(r.Successor)
 	case KindAttest:
@@ -119,6 +124,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	case KindFind:
 		request.RequestID, request.ExpectedOffset = decoder.ReadString(), decodeExpectedOffset(decoder)
 		err = event.ValidateRequestID("request ID", request.RequestID)
+	case KindAssignVoter:
+		request.Assignment = decodeAssignRequest(decoder)
 	case KindTransfer:
 		request.Successor = decoder.ReadString()
 	case KindAttest:

@@ -34,6 +34,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
 	backend.ReplicaReporter = &replicaReporter{host: h, inspector: backend.Inspector}
 	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
+	backend.VoterAssigner = cmp.Or[service.VoterAssigner](role.Assigner, &adapter)
 	if h.Config.Role == service.RoleFollower {
 		backend.Appender = adapter
 	}
@@ -85,4 +86,8 @@ func (a roleAdapter) Attest(service.Attestation) error {
 
 func (a roleAdapter) TransferLeadership(context.Context, string) (string, error) {
 	return "", problem.Errorf(problem.InvalidRequest, "%s is a %s; send the transfer to the leader", a.host.Config.Name, a.host.Config.Role)
+}
+
+func (a roleAdapter) AssignVoter(context.Context, service.AssignRequest) (service.AssignProgress, error) {
+	return service.AssignProgress{}, problem.Errorf(problem.InvalidRequest, "%s is a %s; send the assignment to a voter", a.host.Config.Name, a.host.Config.Role)
 }

@@ -41,6 +41,10 @@ type Config struct {
 	PrepareRuntimeDirectory func() error
 	// Voters is the voter set, on voters only.
 	Voters []service.Endpoint
+	// FindVoterProcess is uplink.ClientConfig.FindVoterProcess. The voter role sets it.
+	FindVoterProcess func(name string) (nonce uint64, isFound bool)
+	// SkipsDirectoryCheck makes a voter trust the ID in its data directory although the file's inode has changed.
+	SkipsDirectoryCheck bool
 	// JoinAddresses are members to join through, on followers and gateways.
 	JoinAddresses []string
 

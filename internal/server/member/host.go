@@ -86,6 +86,7 @@ func Open(config Config) (*Host, error) {
 		Dialer:            h.Dialer,
 		IsVoter:           config.Role == service.RoleVoter,
 		ListVoters:        func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
+		FindVoterProcess:  config.FindVoterProcess,
 		ListGateways:      func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
 		RelayMode:         config.RelayMode,
 		MaxPendingBytes:   int(config.Memory.PendingBytes),

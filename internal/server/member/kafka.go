@@ -24,7 +24,7 @@ func (c Config) validateKafka() error {
 	if _, _, err := splitAddress("--kafka-listen", c.KafkaListenAddress); err != nil || c.KafkaAdvertiseAddress == "" {
 		return err
 	}
-	return validateDestination("--kafka-advertise", c.KafkaAdvertiseAddress)
+	return ValidateDestination("--kafka-advertise", c.KafkaAdvertiseAddress)
 }
 
 func (s *sockets) bindKafka(config Config) error {

@@ -33,6 +33,8 @@ type Role struct {
 	Recoverer service.Recoverer
 	// Transferrer is nil except on voters.
 	Transferrer service.LeadershipTransferrer
+	// Assigner is nil except on voters.
+	Assigner service.VoterAssigner
 	// ListElectionEvents is nil except on voters.
 	ListElectionEvents func() []service.ElectionEvent
 	// ReadCachePosition is nil except on followers. It is called at most once, before a voter is dialed.

@@ -51,12 +51,12 @@ func (c Config) validateAddresses() error {
 		return err
 	}
 	for _, address := range c.JoinAddresses {
-		if err := validateDestination("an address in --join", address); err != nil {
+		if err := ValidateDestination("an address in --join", address); err != nil {
 			return err
 		}
 	}
 	if c.hasAdvertiseAddress() {
-		return validateDestination("--advertise", c.AdvertiseAddress)
+		return ValidateDestination("--advertise", c.AdvertiseAddress)
 	}
 	if isWildcard(listenHost) {
 		return fmt.Errorf("--listen %q is a wildcard address; set --advertise to the HOST:PORT at which other members reach this one", c.ListenAddress)
@@ -72,7 +72,8 @@ func splitAddress(parameter, address string) (host string, port uint64, err erro
 	return host, port, nil
 }
 
-func validateDestination(parameter, address string) error {
+// ValidateDestination requires an address that another member can dial.
+func ValidateDestination(parameter, address string) error {
 	host, port, err := splitAddress(parameter, address)
 	if err == nil && (isWildcard(host) || port == 0) {
 		return fmt.Errorf("%s is %q, which no member can connect to; use a specific host and a port other than 0", parameter, address)
@@ -94,7 +95,7 @@ func (c Config) validateVoter() error {
 		if err := auth.ValidateName("a name in --voters", voter.Name); err != nil {
 			return err
 		}
-		if err := validateDestination("the address of "+voter.Name+" in --voters", voter.Address); err != nil {
+		if err := ValidateDestination("the address of "+voter.Name+" in --voters", voter.Address); err != nil {
 			return err
 		}
 		if slices.Contains(names, voter.Name) {

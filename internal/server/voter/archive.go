@@ -63,7 +63,7 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus, imag
 	}
 	objects, err := objectstore.Open(options.Config)
 	t.archiver = archive.NewArchiver(archive.Config{
-		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Scheduler: host.Scheduler, Logger: c.logger,
+		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.listAssignments().ListNames(), VoterAddresses: addresses, Scheduler: host.Scheduler, Logger: c.logger,
 		IsAccepted: c.isVerified, StartTerm: startTerm, GetPeerAddress: getPeerAddress,
 	})
 	t.holdBootstrap(image)

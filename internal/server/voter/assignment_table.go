@@ -132,7 +132,9 @@ func (m *mesh) describeSlotLocked(slot raft.VoterID) service.VoterAssignment {
 func (c *consensus) listAssignments() service.VoterAssignments { return *c.assignments.Load() }
 
 // ListAssignments implements uplink.Leader.
-func (l leaderService) ListAssignments() service.VoterAssignments { return l.consensus.listAssignments() }
+func (l leaderService) ListAssignments() service.VoterAssignments {
+	return l.consensus.listAssignments()
+}
 
 func (c *consensus) getName(slot raft.VoterID) string {
 	if slot == raft.NoVoter {

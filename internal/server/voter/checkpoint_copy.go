@@ -76,8 +76,8 @@ func (s *storage) readCatchUpState(ctx context.Context) catchUpState {
 	peers, summary := c.listPeerRanges(ctx), c.getSummary()
 	sourceName, stagedBytes := s.store.DescribeCheckpointCopy()
 	return catchUpState{
-		commitIndex: summary.Commit.Index, stagedBytes: stagedBytes, stagedSource: raft.VoterID(slices.Index(c.names, sourceName)),
-		indexBytes: s.store.MeasureIndexBytes(), leader: summary.Leader, peers: peers, hasMajority: len(peers) >= len(c.names)/2,
+		commitIndex: summary.Commit.Index, stagedBytes: stagedBytes, stagedSource: raft.VoterID(c.listAssignments().FindSlot(sourceName)),
+		indexBytes: s.store.MeasureIndexBytes(), leader: summary.Leader, peers: peers, hasMajority: len(peers) >= c.voterCount/2,
 	}
 }
 
@@ -92,7 +92,7 @@ func (s *storage) trySources(ctx context.Context, sources []raft.VoterID, staged
 		if ctx.Err() != nil {
 			break
 		}
-		s.consensus.logger.Warn("cannot copy a checkpoint; retrying", "source", s.consensus.names[source], "error", err)
+		s.consensus.logger.Warn("cannot copy a checkpoint; retrying", "source", s.consensus.getName(source), "error", err)
 		if _, currentBytes := s.store.DescribeCheckpointCopy(); currentBytes != stagedBytes || errors.Is(err, syscall.ENOSPC) {
 			break
 		}
@@ -104,9 +104,9 @@ func (s *storage) trySources(ctx context.Context, sources []raft.VoterID, staged
 func (c *consensus) listPeerRanges(ctx context.Context) []peerRange {
 	ctx, cancel := context.WithTimeout(ctx, planInterval)
 	defer cancel()
-	peers := make([]peerRange, len(c.names))
+	peers := make([]peerRange, c.voterCount)
 	var requests sync.WaitGroup
-	for id := range raft.VoterID(len(c.names)) {
+	for id := range raft.VoterID(c.voterCount) {
 		if peers[id].id = raft.NoVoter; id == c.self || c.log.IsForeign(c.getPeerEndpoint(id)) {
 			continue
 		}

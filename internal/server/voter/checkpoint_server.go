@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/background"
@@ -33,17 +32,16 @@ const (
 
 // checkpointSession serves one connection.
 type checkpointSession struct {
-	log  *tieredLog
-	peer raft.VoterID
+	log *tieredLog
 	// source is empty before frameOpen.
 	source *voterstore.CheckpointSource
 }
 
 // serveCheckpoints is the handler of transport.ChannelCheckpoint. It needs neither a leader nor the archive.
 func (t *tieredLog) serveCheckpoints(conn *transport.Conn) {
-	session := checkpointSession{log: t, peer: raft.VoterID(slices.Index(t.consensus.names, conn.Peer().Name)), source: &voterstore.CheckpointSource{}}
+	session := checkpointSession{log: t, source: &voterstore.CheckpointSource{}}
 	defer func() { session.source.Close() }()
-	for session.peer != raft.NoVoter && conn.Peer().ClusterID == t.GetClusterID() {
+	for conn.Peer().ClusterID == t.GetClusterID() {
 		conn.SetReceiveDeadline(time.Now().Add(checkpointRequestTimeout))
 		request, err := conn.Receive()
 		if err != nil {

@@ -20,7 +20,7 @@ var blockerDescriptions = map[raft.BlockerCause]string{
 func (c *consensus) addCommitBlockersLocked(status *service.Status) {
 	var descriptions []string
 	for _, blocker := range c.replica.ListCommitBlockers() {
-		name := c.names[blocker.Voter]
+		name := c.getName(blocker.Voter)
 		status.WaitingFor = append(status.WaitingFor, name)
 		status.CommitBlockers = append(status.CommitBlockers, service.CommitBlocker{Name: name, Cause: string(blocker.Cause)})
 		descriptions = append(descriptions, name+" "+blockerDescriptions[blocker.Cause])

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/api/metrics"
@@ -33,9 +34,11 @@ import (
 type consensus struct {
 	memoryLimitBytes int64
 
-	// names is indexed by raft.VoterID.
-	names    []string
-	self     raft.VoterID
+	voterCount int
+	self       raft.VoterID
+	// assignments has the slots as this voter knows them.
+	assignments atomic.Pointer[service.VoterAssignments]
+
 	identity *transport.Identity
 	logger   *slog.Logger
 
@@ -44,6 +47,7 @@ type consensus struct {
 	state        *logstate.Replica
 	features     *featureLevel
 	mesh         *mesh
+	assigner     *assigner
 	tieredLog    *tieredLog
 	watcher      *leaderprobe.Watcher
 	uplinkServer *uplink.Server
@@ -69,20 +73,21 @@ type waiter struct {
 	result      chan raft.Summary
 }
 
-func newConsensus(host *member.Host, names []string, image raft.DiskImage, isAttested bool) *consensus {
+func newConsensus(host *member.Host, placement slotPlacement, directoryID service.DirectoryID, image raft.DiskImage, isAttested bool) *consensus {
 	c := &consensus{
-		names: names, self: raft.VoterID(slices.Index(names, host.Config.Name)),
+		voterCount: len(placement.initialNames), self: placement.self,
 		memoryLimitBytes: host.Config.Memory.LimitBytes, scheduler: host.Scheduler,
 		identity: host.Identity, logger: host.Config.Logger, writesQueued: notify.NewSignal(), commitTimer: host.Metrics.NewCommitTimer(),
 	}
 	limits := raft.DefaultLimits
 	limits.BacklogBytes = cmp.Or(host.Config.Memory.BacklogBytes, limits.BacklogBytes)
 	c.node = node.NewConsensus(raft.Config{
-		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: limits,
+		Self: c.self, VoterCount: c.voterCount, DirectoryID: directoryID, Address: host.Config.AdvertiseAddress, Limits: limits,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), IsAttested: isAttested,
-	}, names, clock.Now(), image)
+	}, placement.initialNames, clock.Now(), image)
 	c.replica, c.node.ReplacesPausedLeader = c.node.Replica, host.Config.ReplacesPausedLeader
 	c.adoptClusterID()
+	c.mesh, c.assigner = newMesh(host, c, placement), &assigner{consensus: c}
 	return c
 }
 
@@ -140,7 +145,7 @@ func (c *consensus) applySummary(effects *node.Effects) {
 	if current.Phase != previous.Phase {
 		c.logger.Info("voter phase changed", "phase", current.Phase, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}
-	// Members find voters' addresses through gossip, where a process must not keep another's name.
+	// In gossip, a process without a slot must not keep a voter's name.
 	if current.IsInert && !previous.IsInert {
 		c.mesh.host.LeaveGossip()
 	} else if previous.IsInert && !current.IsInert {
@@ -195,17 +200,10 @@ func (c *consensus) getSummary() raft.Summary {
 	return c.node.Summary
 }
 
-func (c *consensus) isAttested() bool {
+func (c *consensus) saveRestartState(retained *restartState) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.replica.IsAttested()
-}
-
-func (c *consensus) getName(id raft.VoterID) string {
-	if id == raft.NoVoter {
-		return ""
-	}
-	return c.names[id]
+	retained.isAttested, retained.statedPlacement = c.replica.IsAttested(), cmp.Or(c.mesh.statedPlacement, retained.statedPlacement)
 }
 
 func (c *consensus) getAddressLocked(id raft.VoterID) string {
@@ -227,24 +225,31 @@ func (c *consensus) runClock(ctx context.Context) {
 	meter := cpuMeter{usedDuration: budget.GetCPUTime()}
 	for notify.Wait(ctx, ticker.C) {
 		usage := meter.measureUsage()
-		c.applyInput(func(now clock.Instant) { c.node.Tick(now, usage) })
+		c.applyInput(func(now clock.Instant) {
+			c.node.Tick(now, usage)
+			c.mesh.refreshRoutesLocked()
+		})
 	}
 }
 
-// handleMessage processes a message that arrived on conn.
-func (c *consensus) handleMessage(conn *transport.Conn, message *raft.Message) {
+// handleMessage processes a message that arrived from peer on conn, and reports whether peer is accepted for its slot.
+func (c *consensus) handleMessage(conn *transport.Conn, peer *peerProcess, message *raft.Message) (isAccepted bool) {
 	c.applyInput(func(now clock.Instant) {
-		isFromLeader := c.node.IsFromLeader(message)
 		c.mesh.requestConn = conn
+		if isAccepted = c.mesh.isAcceptedLocked(peer); !isAccepted {
+			c.replica.StepUndialed(now, message)
+			return
+		}
+		isFromLeader := c.node.IsFromLeader(message)
 		if isFromLeader && (message.Kind == raft.KindAppend || message.Kind == raft.KindHeartbeat) {
 			c.mesh.getPeerLane(message.From, message.Kind).inbound = conn
 		}
 		if isFromLeader && message.Kind == raft.KindHeartbeat {
-			c.elections.RecordHeartbeat(now, message.Term, c.names[message.From])
+			c.elections.RecordHeartbeat(now, message.Term, c.getName(message.From))
 		}
 		c.node.Step(now, message)
-		c.mesh.detectVerifiedPeerLocked(message)
 	})
+	return isAccepted
 }
 
 func (c *consensus) proposeBatch(batch event.Batch) (isAccepted bool) {
@@ -264,7 +269,7 @@ func (c *consensus) listElectionEvents() []service.ElectionEvent {
 
 func (c *consensus) recordNotice(notice raft.Notice) {
 	if notice.Kind == raft.NoticeLeaderSlow {
-		evidence := c.node.SlowTransfer.Describe(c.names)
+		evidence := c.node.SlowTransfer.Describe(c.listAssignments().ListNames())
 		c.elections.RecordSlowLeader(notice.Term, evidence)
 		c.logger.Warn("transferring leadership, because this voter is slow", "term", notice.Term, "cause", evidence.Cause, "evidence", evidence.Describe())
 		return

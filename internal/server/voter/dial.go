@@ -19,6 +19,11 @@ var (
 	errUnlisted = errors.New("the cluster has no slot with this process's name and address")
 )
 
+// isMismatch reports whether a dial has reached a process that cannot be part of this cluster.
+func isMismatch(err error) bool {
+	return errors.Is(err, errVoterSetMismatch) || errors.Is(err, errDiverged) || errors.Is(err, transport.ErrClusterMismatch)
+}
+
 type dialedConn struct {
 	conn *transport.Conn
 	peer *peerProcess
@@ -77,7 +82,9 @@ func (m *mesh) attachOutbound(slot raft.VoterID, lane lane, dialed dialedConn) (
 }
 
 // isSilent gives a new connection time for its first message.
-func (l *peerLane) isSilent(isHeard bool) bool { return !isHeard && time.Since(l.attachedAt) > raft.PauseTimeout }
+func (l *peerLane) isSilent(isHeard bool) bool {
+	return !isHeard && time.Since(l.attachedAt) > raft.PauseTimeout
+}
 
 func (m *mesh) updatePeerLane(slot raft.VoterID, lane lane, update func(*peerLane)) {
 	m.consensus.mutex.Lock()
@@ -97,10 +104,9 @@ func (m *mesh) dialUntilConnected(ctx context.Context, slot raft.VoterID, lane l
 	connected := make(chan dialedConn)
 	dialOnce := func(address string) {
 		dialed, err := m.dialSlot(ctx, slot, address)
-		isMismatch := errors.Is(err, errVoterSetMismatch) || errors.Is(err, errDiverged) || errors.Is(err, transport.ErrClusterMismatch)
 		m.updatePeerLane(slot, lane, func(route *peerLane) {
 			// ctx has ended if another attempt has connected, and no later attempt would clear err.
-			if ctx.Err() == nil && isMismatch {
+			if ctx.Err() == nil && isMismatch(err) {
 				route.mismatch, route.mismatchAt = err, time.Now()
 			}
 		})

@@ -60,7 +60,7 @@ func (f *featureLevel) observeCommitted(batches []event.Batch) {
 // has connected, so its first leader knows all versions.
 func (f *featureLevel) observeVoter(id raft.VoterID, version wire.Version) {
 	f.peerVersions[id] = version
-	f.consensus.replica.SetInitialFeatureLevel(wire.FeatureLevel(slices.Min(f.peerVersions[:len(f.consensus.names)])))
+	f.consensus.replica.SetInitialFeatureLevel(wire.FeatureLevel(slices.Min(f.peerVersions[:f.consensus.voterCount])))
 }
 
 // run returns once the log has the highest level.
@@ -95,6 +95,7 @@ func (f *featureLevel) proposeRaise(ctx context.Context) {
 }
 
 // isEveryMemberCurrent requires a connection to every voter, since an absent one may return with any release.
+// Each must be verified, so that the first assignments name the slots' true owners.
 func (f *featureLevel) isEveryMemberCurrent() bool {
 	c := f.consensus
 	if len(c.identity.GetPeerVersions().Older) > 0 {
@@ -102,10 +103,10 @@ func (f *featureLevel) isEveryMemberCurrent() bool {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for id := range raft.VoterID(len(c.names)) {
+	for id := range raft.VoterID(c.voterCount) {
 		if conn := c.mesh.peers[id][laneControl].outbound; id != c.self && (conn == nil || conn.Version() < wire.CurrentVersion) {
 			return false
 		}
 	}
-	return true
+	return c.replica.AreAllVotersVerified()
 }

@@ -11,13 +11,12 @@ import (
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/notify"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/detect/slowleader"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
-// frameProbe is a frame of transport.ChannelRaft from wire.Version2. It holds a slowleader.Probe.
+// frameProbe is a frame of transport.ChannelRaft. It holds a slowleader.Probe.
 const frameProbe transport.Kind = 17
 
 // probePadding is never written.
@@ -31,7 +30,7 @@ func (m *mesh) queueProbes(conns []*transport.Conn, probes []slowleader.Probe) [
 		if probe.IsUrgent {
 			conn = m.peers[probe.To][laneControl].outbound
 		}
-		if conn == nil || conn.Version() < wire.Version2 {
+		if conn == nil {
 			continue
 		}
 		m.encoder.Buffer = m.encoder.Buffer[:0]
@@ -46,7 +45,7 @@ func (m *mesh) queueProbes(conns []*transport.Conn, probes []slowleader.Probe) [
 func (c *consensus) receiveProbe(sender raft.VoterID, payload []byte) error {
 	probe, err := slowleader.DecodeProbe(payload)
 	if err != nil {
-		return fmt.Errorf("the probe of %s: %w", c.names[sender], err)
+		return fmt.Errorf("the probe of %s: %w", c.getName(sender), err)
 	}
 	probe.From, probe.To = sender, c.self
 	c.applyInput(func(now clock.Instant) { c.node.Policy.Step(now, &probe) })
@@ -81,7 +80,7 @@ func (c *consensus) reportPackets(ctx context.Context) {
 		}
 		previous = current
 		c.applyInput(func(clock.Instant) {
-			for id := range c.names {
+			for id := range c.voterCount {
 				c.node.Policy.ObservePackets(raft.VoterID(id), totals[id])
 			}
 		})

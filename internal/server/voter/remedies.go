@@ -2,6 +2,7 @@ package voter
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -59,6 +60,19 @@ var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonUnansweredFenceAfterLoss: {text: unansweredFenceText},
 	raft.WaitReasonLostMajority: {text: "a majority of the voters lost their disks, so acknowledged events may be missing and the cluster has stopped; " +
 		"put the original data directory of one of them back and restart it, or else run `quorlog restore` on the directories that survive"},
+	raft.WaitReasonSupersededDisk: {
+		text: "a majority of the voters have disks that look lost or rolled back, this one included, and the cluster has stopped; put the original " +
+			"data directories back, or attest with `quorlog recover` that no voter's disk was restored from an image, or else run `quorlog restore`",
+		attestation: service.AttestNotRestored,
+	},
+	raft.WaitReasonOldRelease: {
+		text:            "after a reboot this voter cannot prove that its disk is current, and a log of v0.1.0 or v0.2.0 allows no attestation; start MISSING",
+		noneMissingText: "after a reboot this voter cannot prove that its disk is current; " + allAnswerText,
+	},
+	raft.WaitReasonAssignment: {text: "this voter has a new data directory, and waits for the leader to assign it its slot; " +
+		"if that lasts, stop any other process at this address, and follow the other voters' warnings"},
+	raft.WaitReasonClonedDirectory: {text: "this voter's data directory has run in a clone of the cluster, which most voters never knew; " +
+		"restart this voter with its own directory or an empty one. If instead most voters have lost their disks, run `quorlog restore`"},
 	raft.WaitReasonNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},
 	raft.WaitReasonUnconfirmedLog: {text: "this voter's log ends in batches that the other voters do not have; if that lasts beyond an election, its data " +
 		"directory comes from a copy of the cluster, so restart it with its own directory or an empty one"},
@@ -73,10 +87,10 @@ const divergenceRetention = dialTimeout + 2*maxDialInterval
 func (c *consensus) findRemedyLocked(waitReason raft.WaitReason) (found remedy, exists bool) {
 	var peerNames []string
 	contradictingIDs := c.replica.ListContradictingPeers()
-	for id, name := range c.names {
+	for id, name := range c.listAssignments().ListNames() {
 		// The replica receives no message from a peer whose handshake has shown the contradiction.
 		route := &c.mesh.peers[id][laneControl]
-		isDiverged := errors.Is(route.mismatch, errDiverged) && !errors.Is(route.mismatch, errHistoryUnknown)
+		isDiverged := errors.Is(route.mismatch, errDiverged)
 		if slices.Contains(contradictingIDs, raft.VoterID(id)) || isDiverged && time.Since(route.mismatchAt) < divergenceRetention {
 			peerNames = append(peerNames, name)
 		}
@@ -92,7 +106,7 @@ func (c *consensus) describeWaitLocked(remedy remedy, absentIDs []raft.VoterID) 
 	var names []string
 	for _, id := range absentIDs {
 		if remedy.noneMissingText == "" || !c.replica.IsHeard(id) {
-			names = append(names, c.names[id])
+			names = append(names, c.getName(id))
 		}
 	}
 	if len(names) == 0 && remedy.noneMissingText != "" {
@@ -101,13 +115,61 @@ func (c *consensus) describeWaitLocked(remedy remedy, absentIDs []raft.VoterID) 
 	return strings.ReplaceAll(remedy.text, "MISSING", strings.Join(names, ", "))
 }
 
+// addWaitReasonLocked explains why this voter is not part of a working cluster.
+func (c *consensus) addWaitReasonLocked(status *service.Status) {
+	waitReason, missing := c.replica.FindWaitReason()
+	if warning := c.describeMissingSlotLocked(waitReason); warning != "" {
+		status.Warnings = append(status.Warnings, warning)
+		return
+	}
+	var absentIDs []raft.VoterID
+	for _, id := range missing {
+		if status.WaitingFor = append(status.WaitingFor, c.getName(id)); c.mesh.peers[id][laneControl].mismatch == nil {
+			absentIDs = append(absentIDs, id)
+		}
+	}
+	// A voter with a mismatch is running already, and has its own warning below.
+	if remedy, exists := c.findRemedyLocked(waitReason); exists && (len(absentIDs) > 0 || len(missing) == 0) {
+		status.AcceptedAttestation = remedy.attestation
+		status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, absentIDs))
+	}
+	for id := range raft.VoterID(c.voterCount) {
+		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch != nil {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("%s is not part of this cluster (%v); check its flags and data directory", c.getName(id), mismatch))
+		}
+	}
+}
+
+// describeMissingSlotLocked returns "" unless this process needs `quorlog voters assign`.
+func (c *consensus) describeMissingSlotLocked(waitReason raft.WaitReason) string {
+	own, slot := c.mesh.getOwnEndpoint(), c.listAssignments()[c.self]
+	command := "`quorlog voters assign " + slot.Name + " --address " + own.Address
+	if slot.Name != own.Name {
+		command += " --name " + own.Name
+	}
+	switch {
+	case waitReason == raft.WaitReasonUnassignedAddress:
+		return fmt.Sprintf("this process is a learner, because the voter %s is at %s. To move that voter here, run %s`. If this is its former process, stop it. "+
+			"If all voters are copies or have new addresses, run `quorlog cluster fork`", slot.Name, slot.Address, command)
+	case c.mesh.isRenamedLocked() && !c.node.Summary.IsInert:
+		return fmt.Sprintf("this process has the slot of the voter %s. Correct --name, or to rename that voter, run %s`", slot.Name, command)
+	}
+	for _, lanes := range c.mesh.peers {
+		if err := lanes[laneControl].mismatch; errors.Is(err, errUnlisted) && c.mesh.isFormingLocked() {
+			return fmt.Sprintf("%v. Correct --name and --voters, or to replace the voter NAME, run `quorlog voters assign NAME --address %s --name %s`",
+				err, own.Address, own.Name)
+		}
+	}
+	return ""
+}
+
 // Attest implements service.Recoverer.
 func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 	c := r.consensus
 	c.applyInput(func(clock.Instant) {
 		waitReason, _ := c.replica.FindWaitReason()
 		if remedy, _ := c.findRemedyLocked(waitReason); attestation == "" || attestation != remedy.attestation {
-			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.names[c.self], attestation)
+			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.getName(c.self), attestation)
 			return
 		}
 		c.replica.AttestIntact()

@@ -15,7 +15,7 @@ func (m *mesh) getOwnEndpoint() service.Endpoint {
 }
 
 // isFormingLocked reports whether the slots have no addresses, because the cluster does not exist or this directory has not joined it.
-func (m *mesh) isFormingLocked() bool { return m.consensus.replica.GetSummary().Phase == raft.PhaseBootstrapping }
+func (m *mesh) isFormingLocked() bool { return m.consensus.replica.IsBootstrapping() }
 
 // getSlotAddressLocked returns "" while the slot's address is unknown.
 func (m *mesh) getSlotAddressLocked(slot raft.VoterID) string {
@@ -44,6 +44,17 @@ func (m *mesh) getAssignedNameLocked(slot raft.VoterID) string {
 		return ""
 	}
 	return record.Name
+}
+
+// isRenamedLocked reports whether this process has another name than its slot.
+func (m *mesh) isRenamedLocked() bool { return m.findOtherNameLocked() != "" }
+
+// findOtherNameLocked returns the name of this process's slot if that differs from --name, and otherwise "".
+func (m *mesh) findOtherNameLocked() string {
+	if name := m.getAssignedNameLocked(m.self); name != m.host.Config.Name {
+		return name
+	}
+	return ""
 }
 
 // isSlotProcessLocked reports whether peer has the address and name of slot, as far as this voter knows them.

@@ -23,14 +23,14 @@ func (c *consensus) addSlowVotersLocked(status *service.Status) {
 	status.SlowVoters, status.TransferHoldDownSeconds = c.node.ListSlowVoters(), int64(math.Ceil(c.node.Policy.GetHoldDown().Seconds()))
 	if evidence, waitReason := c.node.Policy.FindWaitReason(); waitReason != slowleader.WaitReasonNone {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the leader is slow (%s), and stays because %s",
-			evidence.Describe(c.names).Describe(), slowLeaderWaitReasons[waitReason]))
+			evidence.Describe(c.listAssignments().ListNames()).Describe(), slowLeaderWaitReasons[waitReason]))
 	}
 }
 
 // reportSlowVoters gossips the leader's verdicts until ctx ends. A report keeps its first evidence,
 // so that changing figures cause no gossip.
 func (c *consensus) reportSlowVoters(ctx context.Context) {
-	members, checkCounts := c.mesh.host.Membership, make([]int, len(c.names))
+	members, checkCounts := c.mesh.host.Membership, make([]int, c.voterCount)
 	for notify.Sleep(ctx, slowCheckInterval) {
 		var slowVoters []service.SlowVoter
 		c.mutex.Lock()
@@ -38,7 +38,7 @@ func (c *consensus) reportSlowVoters(ctx context.Context) {
 			slowVoters = c.node.ListSlowVoters()
 		}
 		c.mutex.Unlock()
-		for id, name := range c.names {
+		for id, name := range c.listAssignments().ListNames() {
 			index := slices.IndexFunc(slowVoters, func(slow service.SlowVoter) bool { return slow.Name == name })
 			if index < 0 {
 				if checkCounts[id] >= minSlowCheckCount {

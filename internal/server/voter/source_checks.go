@@ -28,7 +28,7 @@ func (c *consensus) getCatchUpTarget() event.LogPosition {
 
 // getPeerEndpoint returns where the voter id serves checkpoints.
 func (c *consensus) getPeerEndpoint(id raft.VoterID) service.Endpoint {
-	return service.Endpoint{Name: c.names[id], Address: c.mesh.listAddresses(id)[0]}
+	return c.listAssignments()[id].GetEndpoint()
 }
 
 // verifyPeer returns nil if all that the voter id has committed is this cluster's. Its index, its
@@ -50,12 +50,5 @@ func (c *consensus) verifyPeer(ctx context.Context, id raft.VoterID) error {
 
 // ListVoters implements uplink.Leader.
 func (l leaderService) ListVoters() []service.Endpoint {
-	c := l.consensus
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	voters := make([]service.Endpoint, len(c.names))
-	for id, name := range c.names {
-		voters[id] = service.Endpoint{Name: name, Address: c.mesh.getAnnouncedAddressLocked(raft.VoterID(id))}
-	}
-	return voters
+	return l.consensus.listAssignments().ListEndpoints()
 }

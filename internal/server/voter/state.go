@@ -19,5 +19,8 @@ func openState(host *member.Host, log logstate.Log, getLogBase func() event.LogP
 // CallState implements logstate.Caller.
 func (l leaderService) CallState(ctx context.Context, request []byte) ([]byte, error) {
 	c := l.consensus
+	if len(request) > 0 && request[0] == logstate.OperationAssignVoter {
+		return c.assigner.serveCall(request[1:])
+	}
 	return logstate.Server{Replica: c.state, Confirmer: l, Submit: c.pipeline.SubmitControlRecord}.CallState(ctx, request)
 }

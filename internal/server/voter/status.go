@@ -1,8 +1,6 @@
 package voter
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,6 +21,7 @@ type statusReporter struct {
 	host      *member.Host
 	consensus *consensus
 	storage   *storage
+	directory *directoryIdentity
 }
 
 func (r *statusReporter) getStatus() service.Status {
@@ -30,8 +29,8 @@ func (r *statusReporter) getStatus() service.Status {
 	status, leadership := r.host.GetBaseStatus(), c.getLeadership()
 	status.SetLeadership(leadership)
 	status.EndOffset, status.WaitingFor, status.CatchUp = leadership.Commit.EndOffset, []string{}, c.log.GetCatchUpProgress()
-	status.FormerVoterAddresses = c.mesh.listFormerAddresses()
 	r.addReplicaStatus(&status)
+	status.Warnings = append(status.Warnings, r.directory.listWarnings(r.host.Config, c.isVerified())...)
 	c.tieredLog.addArchiveStatus(&status)
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
 	// A rolling restart continues once this voter is ready, and may then make it the leader. Without
@@ -88,34 +87,9 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	default:
 		status.State = service.StateReplica
 	}
-	waitReason, missing := c.replica.FindWaitReason()
-	var absentIDs []raft.VoterID
-	for _, id := range missing {
-		status.WaitingFor = append(status.WaitingFor, c.names[id])
-		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch == nil || errors.Is(mismatch, errPeerHistoryUnknown) {
-			absentIDs = append(absentIDs, id)
-		}
-	}
-	// A voter with a mismatch is running already, and has its own warning below.
-	if remedy, exists := c.findRemedyLocked(waitReason); exists && (len(absentIDs) > 0 || len(missing) == 0) {
-		status.AcceptedAttestation = remedy.attestation
-		if len(missing) == 0 || slices.ContainsFunc(missing, func(id raft.VoterID) bool { return !c.mesh.isWaitingForArchiveLocked(id) }) {
-			status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, absentIDs))
-		} else if remedy.attestation != "" && remedy.attestation != service.AttestNotRestored {
-			// What a takeover states depends on this warning.
-			status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, nil))
-		}
-	}
+	c.addWaitReasonLocked(status)
 	c.addCommitBlockersLocked(status)
 	c.addSlowVotersLocked(status)
-	for id, name := range c.names {
-		address := r.host.Config.AdvertiseAddress
-		if raft.VoterID(id) != c.self {
-			address = cmp.Or(c.mesh.peers[id][laneControl].statedAddress, c.mesh.listAddressesLocked(raft.VoterID(id))[0])
-		}
-		status.Voters = append(status.Voters, service.Endpoint{Name: name, Address: address})
-		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch != nil {
-			status.Warnings = append(status.Warnings, describeMismatch(name, mismatch))
-		}
-	}
+	status.Assignments, status.Learners = c.listAssignments(), c.mesh.listLearnersLocked()
+	status.Voters = status.Assignments.ListEndpoints()
 }

@@ -17,7 +17,7 @@ func startTokenStore(host *member.Host, c *consensus, image raft.DiskImage) (han
 		Authenticator: host.Identity.Authenticator, Confirmer: host.Uplink, State: host.State, Replica: c.state,
 		GetFeatureLevel: host.Identity.FeatureLevel, DataDirectory: host.Config.DataDirectory, Logger: host.Config.Logger,
 		HasIntactLog: (image.Committed.Index > 0 || len(image.Tail) > 0) && !image.State.HasLostData,
-		Dialer:       host.Dialer, ListVoters: host.Uplink.ListVoters, VoterCount: len(c.names),
+		Dialer:       host.Dialer, ListVoters: host.Uplink.ListVoters, VoterCount: c.voterCount,
 		ListUncommittedBatches: func() (event.Index, []event.Batch) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

@@ -12,11 +12,11 @@ import (
 
 // TransferLeadership implements service.LeadershipTransferrer.
 func (c *consensus) TransferLeadership(ctx context.Context, successorName string) (string, error) {
-	name, before := c.names[c.self], c.getSummary()
-	successor := raft.VoterID(slices.Index(c.names, successorName))
+	name, before := c.getName(c.self), c.getSummary()
+	successor := raft.VoterID(c.listAssignments().FindSlot(successorName))
 	switch {
 	case successorName != "" && successor == raft.NoVoter:
-		return "", problem.Errorf(problem.InvalidRequest, "successor %.64q is not a voter; use one of %s", successorName, strings.Join(c.names, ", "))
+		return "", problem.Errorf(problem.InvalidRequest, "successor %.64q is not a voter; use one of %s", successorName, strings.Join(c.listAssignments().ListNames(), ", "))
 	case before.Leader != c.self:
 		return "", problem.Errorf(problem.InvalidRequest, "%s is not the leader; see `quorlog status`", name)
 	case successor == c.self:
@@ -33,14 +33,14 @@ func (c *consensus) TransferLeadership(ctx context.Context, successorName string
 	case err != nil:
 		return "", problem.Errorf(problem.OutcomeUnknown, "no voter took over from %s in time; see `quorlog elections`", name)
 	case successor != raft.NoVoter && after.Leader != successor:
-		return "", problem.Errorf(problem.Lagging, "%s was elected instead of %s; see `quorlog elections`", c.names[after.Leader], successorName)
+		return "", problem.Errorf(problem.Lagging, "%s was elected instead of %s; see `quorlog elections`", c.getName(after.Leader), successorName)
 	}
-	return c.names[after.Leader], nil
+	return c.getName(after.Leader), nil
 }
 
 // transferBeforeStop returns once another voter leads, or when none can take over.
 func (c *consensus) transferBeforeStop(ctx context.Context) {
-	if c.getSummary().Leader != c.self || len(c.names) == 1 {
+	if c.getSummary().Leader != c.self || c.voterCount == 1 {
 		return
 	}
 	if _, err := c.TransferLeadership(ctx, ""); err != nil {

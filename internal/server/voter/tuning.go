@@ -15,8 +15,6 @@ const (
 	// would stretch an outage of 900 ms to 1.4 s and so cause an election. It counts from the first
 	// retransmission, so 500 ms can keep a connection for longer than raft.PauseTimeout.
 	unacknowledgedTimeout = 250 * time.Millisecond
-	// fallbackLifetime bounds a connection to an address other than that of the voter's incarnation.
-	fallbackLifetime = 2 * time.Second
 	// logPositionLookupTimeout keeps a hung disk or archive from isolating the voter.
 	logPositionLookupTimeout = dialTimeout / 2
 	// sourceProofTimeout allows for a read of the archive.
@@ -24,6 +22,15 @@ const (
 	// Gossip names a voter that was slow at minSlowCheckCount consecutive checks.
 	slowCheckInterval = time.Second
 	minSlowCheckCount = 3
+)
+
+// Assignments.
+const (
+	// assignmentInterval bounds how long a ready assignment waits for its proposal.
+	assignmentInterval = 25 * time.Millisecond
+	// invitationLifetime ends the request of an operator who has stopped repeating it. It outlasts a failover of that operator's connection.
+	invitationLifetime    = 10 * time.Second
+	invitationRedialDelay = 100 * time.Millisecond
 )
 
 // The disk.

@@ -6,13 +6,14 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/detect/leaderprobe"
@@ -29,10 +30,10 @@ import (
 
 // Run serves until ctx ends or the disk fails. A leader transfers leadership before it stops.
 func Run(ctx context.Context, config member.Config) error {
-	var isAttested bool
+	var retained restartState
 	config.Retained = &member.RetainedState{}
 	for {
-		if err := runUntilCheckpoint(ctx, config, &isAttested); !errors.Is(err, errCheckpointStaged) {
+		if err := runUntilRestart(ctx, config, &retained); !errors.Is(err, service.ErrRestarting) {
 			return err
 		}
 		if !waitUntilUnlocked(ctx, config.DataDirectory) {
@@ -41,30 +42,44 @@ func Run(ctx context.Context, config member.Config) error {
 	}
 }
 
-// runUntilCheckpoint starts with the attestation isAttested, and stores whether it still holds when it returns.
-func runUntilCheckpoint(ctx context.Context, config member.Config, isAttested *bool) error {
+// restartState is what a process keeps when it starts its voter again.
+type restartState struct {
+	isAttested bool
+	// statedPlacement is nil unless the cluster has corrected the slot of an empty directory.
+	statedPlacement *slotPlacement
+}
+
+func runUntilRestart(ctx context.Context, config member.Config, retained *restartState) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	placement, err := findPlacement(config, retained.statedPlacement)
+	if err != nil {
+		return err
+	}
+	var c *consensus
+	config.Voters = placement.listCurrentVoters(config)
+	config.FindVoterProcess = func(name string) (uint64, bool) { return c.mesh.findVoterProcess(name) }
 	host, err := member.Open(config)
 	if err != nil {
 		return err
 	}
 	defer host.Close()
-	var names []string
-	for _, voter := range config.Voters {
-		names = append(names, voter.Name)
-	}
-	slices.Sort(names)
-	store, image, err := openStore(ctx, host, names)
+	directory := &directoryIdentity{}
+	store, image, err := openStore(ctx, host, placement, directory)
 	if err != nil {
 		return err
 	}
-	c, err := assembleConsensus(host, names, store, image, *isAttested)
+	c = newConsensus(host, placement, directory.id, image, retained.isAttested)
+	err = c.assemble(host, store, image)
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
-	defer func() { *isAttested = c.isAttested() }()
+	defer c.saveRestartState(retained)
 
 	serving, stopServing := context.WithCancelCause(context.Background())
 	defer stopServing(nil)
+	c.mesh.restart = stopServing
 	defer context.AfterFunc(ctx, func() {
 		c.transferBeforeStop(serving)
 		c.tieredLog.waitForSuccessor(serving)
@@ -74,16 +89,16 @@ func runUntilCheckpoint(ctx context.Context, config member.Config, isAttested *b
 	host.Metrics.RegisterBackgroundSpeed(host.Scheduler.GetRelativeSpeed)
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
-	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run} {
+	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run, c.followAssignments, c.assigner.run} {
 		defer member.StartComponent(run)()
 	}
 	go c.tieredLog.runArchiver(serving, stopServing)
 	serveTokens, stopTokenStore := startTokenStore(host, c, image)
 	defer stopWithin(diskShutdownTimeout, stopTokenStore)
-	reporter := &statusReporter{host: host, consensus: c, storage: storage}
+	reporter := &statusReporter{host: host, consensus: c, storage: storage, directory: directory}
 	err = host.Serve(serving, member.Role{
 		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
-		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
+		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, Assigner: c.assigner, ListElectionEvents: c.listElectionEvents,
 		KeyIndex: keyindex.NewClient(c.log), AddCursorStatus: reporter.addCursorStatus,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:        c.mesh.serveConn,
@@ -105,7 +120,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config, isAttested *b
 }
 
 // openStore waits for free space if it needs any, as a running voter does.
-func openStore(ctx context.Context, host *member.Host, names []string) (store *voterstore.Store, image raft.DiskImage, err error) {
+func openStore(ctx context.Context, host *member.Host, placement slotPlacement, directory *directoryIdentity) (store *voterstore.Store, image raft.DiskImage, err error) {
 	config := host.Config
 	bootID, err := voterstore.ReadBootID()
 	if err != nil {
@@ -113,7 +128,10 @@ func openStore(ctx context.Context, host *member.Host, names []string) (store *v
 	}
 	storeConfig := voterstore.Config{
 		FS: host.NewFileSystem(), RuntimeFS: vfs.OS, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
-		PrepareRuntimeDirectory: config.PrepareRuntimeDirectory, BootID: bootID, Name: config.Name, VoterNames: names,
+		PrepareRuntimeDirectory: config.PrepareRuntimeDirectory, BootID: bootID, Name: placement.initialNames[placement.self], VoterNames: placement.initialNames,
+		IdentifyDirectory: func(mustHaveID bool, recordCopy func() error) error {
+			return directory.identify(config, mustHaveID, recordCopy)
+		},
 		SegmentBytes: config.Archive.GetSegmentBytes(), MinReservedBytes: voterstore.DefaultReservedBytes,
 		CanRecoverFromPeers: func(clusterID event.ClusterID) bool {
 			config.Logger.Warn("the end of the log is unreadable; the voter copies it from the others if a majority of them is serving")
@@ -134,14 +152,13 @@ func openStore(ctx context.Context, host *member.Host, names []string) (store *v
 	}
 }
 
-func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage, isAttested bool) (c *consensus, err error) {
+func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image raft.DiskImage) (err error) {
 	config := host.Config
-	c = newConsensus(host, names, image, isAttested)
 	if c.tieredLog, err = newTieredLog(host, store, c, image); err != nil {
-		return nil, err
+		return err
 	}
 	c.log = host.NewFeed(c.tieredLog, image.Committed)
-	c.wallClocks = newWallClocks(names, c.self, config.ReadWallClock)
+	c.wallClocks = newWallClocks(c.getName, c.voterCount, c.self, config.ReadWallClock)
 	hasFewThreads := budget.GetThreadLimit() < ampleThreadCount
 	c.pipeline, err = sequencing.New(sequencing.Config{
 		MaxPendingBytes: int(config.Memory.PendingBytes), HasFewThreads: hasFewThreads,
@@ -153,16 +170,17 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	})
 	c.state = openState(host, c.log, c.tieredLog.Base)
 	c.features = newFeatureLevel(c, image.Committed.Index)
-	c.mesh = newMesh(host, c, image)
 	c.watcher = leaderprobe.New(leaderprobe.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})
 	c.elections = electionlog.NewRecorder(config.Name, c.getEvidenceLocked)
 	c.uplinkServer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
 		GetLeaderSilence: c.getLeaderSilence, Client: host.Uplink, Logger: config.Logger,
-		HasFewThreads: hasFewThreads, GetIncarnationNonce: c.getIncarnationNonce,
+		HasFewThreads: hasFewThreads, GetIncarnationNonce: func() uint64 { return c.mesh.nonce },
 	})
 	host.Membership.Subscribe(c.observeMember)
-	return c, err
+	// The first input keeps an inert process out of gossip.
+	c.applyInput(func(clock.Instant) {})
+	return err
 }
 
 func stopWithin(timeout time.Duration, stop func()) {

@@ -15,26 +15,25 @@ import (
 	"github.com/quorlog/quorlog/internal/server/voter/logclock"
 )
 
-// frameWallTime is a frame of transport.ChannelRaft from wire.Version2:
+// frameWallTime is a frame of transport.ChannelRaft:
 //
 //	the sender's wall clock, Unix ns i64
 const frameWallTime transport.Kind = 16
 
 // wallClocks exchanges wall clock readings with the other voters, and drives a logclock.Clock.
 type wallClocks struct {
-	// names is indexed by raft.VoterID.
-	names         []string
+	getName       func(raft.VoterID) string
 	readWallClock func() time.Time
 
 	mutex sync.Mutex
 	clock *logclock.Clock
 }
 
-func newWallClocks(names []string, self raft.VoterID, readWallClock func() time.Time) *wallClocks {
+func newWallClocks(getName func(raft.VoterID) string, voterCount int, self raft.VoterID, readWallClock func() time.Time) *wallClocks {
 	if readWallClock == nil {
 		readWallClock = time.Now
 	}
-	return &wallClocks{names: names, readWallClock: readWallClock, clock: logclock.New(int(self), len(names), clock.Now())}
+	return &wallClocks{getName: getName, readWallClock: readWallClock, clock: logclock.New(int(self), voterCount, clock.Now())}
 }
 
 func (w *wallClocks) readWallTime() event.Timestamp {
@@ -44,18 +43,16 @@ func (w *wallClocks) readWallTime() event.Timestamp {
 // sendReading must precede the first message on conn. A voter then has the readings of all that
 // voted for it, and so its first batch waits for none.
 func (w *wallClocks) sendReading(conn *transport.Conn) {
-	if conn.Version() >= wire.Version2 {
-		var encoder wire.Encoder
-		encoder.PutUint64(uint64(w.readWallTime()))
-		_ = conn.Send(frameWallTime, encoder.Buffer) // The receiving goroutine handles a failed connection.
-	}
+	var encoder wire.Encoder
+	encoder.PutUint64(uint64(w.readWallTime()))
+	_ = conn.Send(frameWallTime, encoder.Buffer) // The receiving goroutine handles a failed connection.
 }
 
 func (w *wallClocks) receiveReading(sender raft.VoterID, payload []byte) error {
 	decoder := wire.NewDecoder(payload)
 	wallTime := event.Timestamp(decoder.ReadUint64())
 	if err := decoder.Finish(); err != nil {
-		return fmt.Errorf("the wall clock reading of %s: %w", w.names[sender], err)
+		return fmt.Errorf("the wall clock reading of %s: %w", w.getName(sender), err)
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -85,7 +82,7 @@ func (w *wallClocks) listWarnings(logTime event.Timestamp) (warnings []string) {
 		}
 		if difference != 0 {
 			warnings = append(warnings, fmt.Sprintf("the clock of %s is %s %s the time that the voters use for timestamps; check its time synchronization",
-				w.names[id], difference.Abs().Round(time.Second), direction))
+				w.getName(raft.VoterID(id)), difference.Abs().Round(time.Second), direction))
 		}
 	}
 	if skew.Log > 0 {
@@ -98,7 +95,7 @@ func (w *wallClocks) listWarnings(logTime event.Timestamp) (warnings []string) {
 // exchangeReadings sends this voter's reading on each control connection until ctx ends.
 func (c *consensus) exchangeReadings(ctx context.Context) {
 	for hadWarnings := false; notify.Sleep(ctx, logclock.ReadingInterval); {
-		for id := range c.names {
+		for id := range c.voterCount {
 			c.mutex.Lock()
 			conn := c.mesh.peers[id][laneControl].outbound
 			c.mutex.Unlock()

@@ -8,10 +8,16 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
+// OperationAssignVoter starts a call that the voter serves instead of its Server.
+const OperationAssignVoter uint8 = 128
+
 // AuthorizeCall limits the writes of followers and gateways to the keys that they write for
 // clients. role is from the caller's certificate, and empty without credentials.
 func AuthorizeCall(role service.Role, request []byte) error {
 	operation, record, _ := decodeCall(request) // CallState refuses a malformed call.
+	if operation == OperationAssignVoter && role != "" && role != service.RoleVoter {
+		return problem.Errorf(problem.Forbidden, "only a voter may pass on an assignment, and the caller is a %s", role)
+	}
 	if role == "" || role == service.RoleVoter || operation != operationWrite {
 		return nil
 	}

@@ -16,6 +16,8 @@ const (
 	TokenPrefix   = "token/"
 	// TopicPrefix needs feature level 2.
 	TopicPrefix = "topic/"
+	// VoterPrefix needs feature level 4.
+	VoterPrefix = "voter/"
 )
 
 // KafkaGroupPrefix and a name form a key that exists while that Kafka group may have consumers.
@@ -42,7 +44,7 @@ const (
 	entryOverheadBytes = 16
 )
 
-var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaPrefix, TokenPrefix, TopicPrefix}
+var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaPrefix, TokenPrefix, TopicPrefix, VoterPrefix}
 
 // findNamespace returns the index of key's prefix in namespaces, or -1.
 func findNamespace(key string) int {

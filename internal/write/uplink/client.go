@@ -28,6 +28,9 @@ type ClientConfig struct {
 	IsVoter bool
 	// ListVoters returns the voters that gossip knows. Call Client.RefreshVoters when the answer changes.
 	ListVoters func() []service.Endpoint
+	// FindVoterProcess is nil except on a voter. It reports whether that voter and a process with name accept each other, and
+	// returns the nonce that this process announces, or 0 if it is unknown. Call Client.RefreshVoters when the answer changes.
+	FindVoterProcess func(name string) (nonce uint64, isFound bool)
 	// ListGateways returns the live gateways, from which a relay is selected. It must not call the Client.
 	ListGateways func() []service.Endpoint
 	// ReportSlowness is nil except on gateways. It gets each change of GetHealth's SlowEvidence, and must not call the Client.

@@ -156,6 +156,10 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 		}
 	}()
 
+	processNonce, err := c.findVoterProcess(voter.Name)
+	if err != nil {
+		return false, err
+	}
 	conn, err := c.dialMember(ctx, voter, transport.ChannelUplink, connectTimeout)
 	if err != nil {
 		return false, err
@@ -171,7 +175,7 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 		}
 		c.forwarder.Connect(now, peer.name)
 	})
-	cancel(c.receiveFrames(conn, peer.name))
+	cancel(c.receiveFrames(conn, peer.name, processNonce))
 	c.applyInput(func(now clock.Instant) {
 		peer.conn = nil
 		if c.forwarder.GetLeadership().HasQuorum {

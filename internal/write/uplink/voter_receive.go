@@ -10,7 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
 
-func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
+func (c *Client) receiveFrames(conn *transport.Conn, voter string, processNonce uint64) error {
 	// The replies of one read share one acquisition of the mutex.
 	var replies []forward.Reply
 	deliverReplies := func(now clock.Instant) {
@@ -37,6 +37,9 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 			received, err := c.verifyAnnouncement(voter, frame.Payload)
 			if err != nil {
 				return err
+			}
+			if processNonce != 0 && !received.clusterID.IsZero() && received.incarnationNonce != processNonce {
+				return errUnacceptedProcess
 			}
 			c.applyInput(func(now clock.Instant) {
 				deliverReplies(now)

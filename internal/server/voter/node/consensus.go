@@ -5,6 +5,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
@@ -66,9 +68,12 @@ func NewConsensus(config raft.Config, names []string, now clock.Instant, image r
 		Replica: raft.NewReplica(config, now, image), Monitor: failover.NewMonitor(), Paths: paths,
 		Policy: slowleader.NewPolicy(config.Self, config.VoterCount, now), inputAt: now, longPauseEndedAt: now.Add(-raft.PauseTimeout),
 		Summary: raft.Summary{Leader: raft.NoVoter, Commit: image.Committed},
-		names:   names, self: config.Self, leaderProbeTarget: raft.NoVoter,
+		names:   slices.Clone(names), self: config.Self, leaderProbeTarget: raft.NoVoter,
 	}
 }
+
+// SetName follows a rename of the voter in slot.
+func (c *Consensus) SetName(slot raft.VoterID, name string) { c.names[slot] = name }
 
 // Tick advances time. The driver calls it every raft.TickInterval.
 func (c *Consensus) Tick(now clock.Instant, usage slowleader.CPUUsage) {
