@@ -207,7 +207,7 @@ func TestClusterIDIsPinned(t *testing.T) {
 }
 
 func TestInspectionAddressesOneMember(t *testing.T) {
-	member := servicetest.Member{Status: service.Status{Name: "voter-2", AcceptedAttestation: client.AttestTakeover}, Members: []service.Member{{Name: "voter-2"}}}
+	member := servicetest.Member{Status: service.Status{Name: "voter-2", AcceptedAttestation: client.AttestNotRestored}, Members: []service.Member{{Name: "voter-2"}}}
 	waiting := startClusterServer(t, event.ClusterID{}, service.Backend{Inspector: member, Recoverer: member, Resources: budget.NewResources(budget.Limits{})})
 	cluster := newClient(t, client.Config{}, startServer(t, servicetest.NewLog().NewBackend()).address)
 	for address, expected := range map[string]string{"": "gateway-1", waiting.address: "voter-2"} {
@@ -218,7 +218,7 @@ func TestInspectionAddressesOneMember(t *testing.T) {
 	if members, err := cluster.ListMembers(t.Context(), waiting.address); err != nil || len(members) != 1 {
 		t.Fatalf("members are %+v, error %v", members, err)
 	}
-	expectError(t, cluster.Attest(t.Context(), waiting.address, client.AttestTakeover), nil)
+	expectError(t, cluster.Attest(t.Context(), waiting.address, client.AttestNotRestored), nil)
 	expectError(t, cluster.Attest(t.Context(), waiting.address, client.AttestNotRestored), client.ErrInvalidRequest)
 }
 

@@ -130,11 +130,9 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		request.Successor = decoder.ReadString()
 	case KindAttest:
 		request.Attestation = service.Attestation(decoder.ReadString())
-		switch request.Attestation {
-		case service.AttestNotRestored, service.AttestTakeover, service.AttestNotCopied, service.AttestNotReplaced:
-		default:
-			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q, %q, %q or %q",
-				request.Attestation, service.AttestNotRestored, service.AttestTakeover, service.AttestNotCopied, service.AttestNotReplaced)
+		if request.Attestation != service.AttestNotRestored {
+			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q. To replace a voter, use `quorlog voters assign`",
+				request.Attestation, service.AttestNotRestored)
 		}
 	case KindTicket, KindListTopics, KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
 	default:

@@ -44,8 +44,8 @@ const (
 	maxListedPeers = 5
 )
 
-// addressStoreInterval is how often a voter checks whether the voters' IP addresses differ from those in its runtime directory.
+// addressStoreInterval is how often a voter checks whether the voters' IP addresses differ from those in its data directory.
 const addressStoreInterval = 500 * time.Millisecond
 
-// maxStoredAddressAge covers a restart. In a longer stop, the other voters can move, and a copy can take their IP addresses.
-const maxStoredAddressAge = 30 * time.Second
+// listenLookupTimeout is how long a member with a stored listen address waits for the name server.
+const listenLookupTimeout = time.Second

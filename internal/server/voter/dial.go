@@ -81,11 +81,6 @@ func (m *mesh) attachOutbound(slot raft.VoterID, lane lane, dialed dialedConn) (
 	return true
 }
 
-// isSilent gives a new connection time for its first message.
-func (l *peerLane) isSilent(isHeard bool) bool {
-	return !isHeard && time.Since(l.attachedAt) > raft.PauseTimeout
-}
-
 func (m *mesh) updatePeerLane(slot raft.VoterID, lane lane, update func(*peerLane)) {
 	m.consensus.mutex.Lock()
 	defer m.consensus.mutex.Unlock()

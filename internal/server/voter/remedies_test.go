@@ -12,7 +12,8 @@ import (
 
 func TestNotRestoredIsNotOfferedBesideADivergedPeer(t *testing.T) {
 	for _, waitReason := range []raft.WaitReason{raft.WaitReasonUnprovenDisk, raft.WaitReasonUnansweredFence} {
-		c := &consensus{names: []string{"a", "b", "c"}, mesh: &mesh{}}
+		c := &consensus{mesh: &mesh{}}
+		c.assignments.Store(&service.VoterAssignments{{Name: "a"}, {Name: "b"}, {Name: "c"}})
 		c.replica = raft.NewReplica(raft.Config{VoterCount: 3, Random: rand.New(rand.NewPCG(1, 1))}, 0, raft.DiskImage{})
 		if found, _ := c.findRemedyLocked(waitReason); found.attestation != service.AttestNotRestored {
 			t.Errorf("wait reason %v offers %q, expected %q", waitReason, found.attestation, service.AttestNotRestored)

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
@@ -89,15 +90,27 @@ func (m *mesh) refreshRoutesLocked() {
 			}
 		}
 	}
-	// The kernel of a hung process keeps its connections open, also after its host name has moved to another.
-	for _, peer := range m.inboundPeers {
-		if peer.slot == raft.NoVoter || peer.nonce == m.reached[peer.slot].nonce || peer.Address != m.getSlotAddressLocked(peer.slot) {
-			continue
-		}
-		if route := &m.peers[peer.slot][laneControl]; route.outbound != nil && route.isSilent(m.consensus.replica.IsHeard(peer.slot)) {
+	for slot := range raft.VoterID(m.consensus.voterCount) {
+		if route := &m.peers[slot][laneControl]; route.outbound != nil && m.mayBeStaleLocked(slot, route) {
 			route.outbound.Abort()
 		}
 	}
+}
+
+// mayBeStaleLocked reports whether a new dial may reach a better process for slot than route has. The kernel of a hung process
+// keeps its connections after its host name has moved, and a stored IP address may lead to a clone, which never dials this voter.
+func (m *mesh) mayBeStaleLocked(slot raft.VoterID, route *peerLane) bool {
+	if time.Since(route.attachedAt) < raft.PauseTimeout {
+		return false
+	}
+	isMutual, hasRival := false, false
+	for _, peer := range m.inboundPeers {
+		if peer.slot == slot && peer.Address == route.process.Address {
+			isMutual, hasRival = isMutual || peer.nonce == route.process.nonce, hasRival || peer.nonce != route.process.nonce
+		}
+	}
+	return hasRival && !m.consensus.replica.IsHeard(slot) ||
+		!isMutual && m.host.Dialer.Resolver.HasMoved(route.process.dialedAddress, route.outbound.RemoteAddress().Addr())
 }
 
 // findVoterProcess implements member.Config.FindVoterProcess. A voter forwards its clients' requests only to a process that accepts
