@@ -51,6 +51,9 @@ const (
 	KindListTopics                             // KindDocument: []service.Topic
 )
 
+// KindClusterCommand, from wire version 4, is answered with KindDone.
+const KindClusterCommand transport.Kind = 32
+
 // KindAssignVoter is answered with KindDocument: service.AssignProgress. It exists from wire version 4.
 const KindAssignVoter transport.Kind = 33
 

@@ -24,6 +24,7 @@ import (
 //	KindTail    from uvarint | see encodeReadConditions
 //	KindFind    request ID bytes | [expected offset plus 1, uvarint]
 //	KindAttest  attestation bytes
+//	KindClusterCommand  service.ClusterCommand, JSON bytes
 //	KindTransfer  successor bytes
 //	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
@@ -56,6 +57,8 @@ type Request struct {
 	Successor string
 	// Assignment is set for KindAssignVoter.
 	Assignment *service.AssignRequest
+	// ClusterCommand is set for KindClusterCommand.
+	ClusterCommand *service.ClusterCommand
 }
 
 // Encode appends the frame payload to buffer.
@@ -89,6 +92,8 @@ func (r *Request) Encode(buffer []byte) []byte {
 		encodeAssignRequest(&encoder, r.Assignment)
 	case KindTransfer:
 		encoder.PutString(r.Successor)
+	case KindClusterCommand:
+		encodeClusterCommand(&encoder, r.ClusterCommand)
 	case KindAttest:
 		encoder.PutString(string(r.Attestation))
 	}
@@ -128,6 +133,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		request.Assignment = decodeAssignRequest(decoder)
 	case KindTransfer:
 		request.Successor = decoder.ReadString()
+	case KindClusterCommand:
+		request.ClusterCommand = decodeClusterCommand(decoder)
 	case KindAttest:
 		request.Attestation = service.Attestation(decoder.ReadString())
 		if request.Attestation != service.AttestNotRestored {

@@ -35,6 +35,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	backend.ReplicaReporter = &replicaReporter{host: h, inspector: backend.Inspector}
 	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
 	backend.VoterAssigner = cmp.Or[service.VoterAssigner](role.Assigner, &adapter)
+	backend.ClusterCommander = cmp.Or[service.ClusterCommander](role.ClusterCommander, &adapter)
 	if h.Config.Role == service.RoleFollower {
 		backend.Appender = adapter
 	}
@@ -90,4 +91,8 @@ func (a roleAdapter) TransferLeadership(context.Context, string) (string, error)
 
 func (a roleAdapter) AssignVoter(context.Context, service.AssignRequest) (service.AssignProgress, error) {
 	return service.AssignProgress{}, problem.Errorf(problem.InvalidRequest, "%s is a %s; send the assignment to a voter", a.host.Config.Name, a.host.Config.Role)
+}
+
+func (a roleAdapter) RunClusterCommand(context.Context, service.ClusterCommand) error {
+	return problem.Errorf(problem.InvalidRequest, "%s is a %s; send the command to the voters", a.host.Config.Name, a.host.Config.Role)
 }

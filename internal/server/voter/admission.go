@@ -112,7 +112,9 @@ func (m *mesh) adoptStatedSlots(peer *peerProcess) error {
 	c := m.consensus
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !m.isEmpty || !c.replica.GetClusterID().IsZero() || peer.table.clusterID.IsZero() || len(peer.table.slots) != c.voterCount {
+	stated, pinned := peer.table.clusterID, m.host.Config.ClusterID
+	isJoinable := !stated.IsZero() && (pinned.IsZero() || stated == pinned) && len(peer.table.slots) == c.voterCount
+	if !m.isEmpty || !c.replica.GetClusterID().IsZero() || !isJoinable {
 		return nil
 	}
 	slot := peer.invitedSlot

@@ -49,6 +49,7 @@ type consensus struct {
 	mesh         *mesh
 	assigner     *assigner
 	tieredLog    *tieredLog
+	creation     *creation
 	watcher      *leaderprobe.Watcher
 	uplinkServer *uplink.Server
 
@@ -83,7 +84,7 @@ func newConsensus(host *member.Host, placement slotPlacement, directoryID servic
 	limits.BacklogBytes = cmp.Or(host.Config.Memory.BacklogBytes, limits.BacklogBytes)
 	c.node = node.NewConsensus(raft.Config{
 		Self: c.self, VoterCount: c.voterCount, DirectoryID: directoryID, Address: host.Config.AdvertiseAddress, Limits: limits,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), IsAttested: isAttested,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), IsAttested: isAttested, AwaitsCreation: true,
 	}, placement.initialNames, clock.Now(), image)
 	c.replica, c.node.ReplacesPausedLeader = c.node.Replica, host.Config.ReplacesPausedLeader
 	c.adoptClusterID()

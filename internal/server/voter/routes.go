@@ -110,7 +110,7 @@ func (m *mesh) mayBeStaleLocked(slot raft.VoterID, route *peerLane) bool {
 		}
 	}
 	return hasRival && !m.consensus.replica.IsHeard(slot) ||
-		!isMutual && m.host.Dialer.Resolver.HasMoved(route.process.dialedAddress, route.outbound.RemoteAddress().Addr())
+		!isMutual && m.host.Dialer.Resolver.HasMoved(route.process.dialedAddress, route.outbound.GetRemoteIP())
 }
 
 // findVoterProcess implements member.Config.FindVoterProcess. A voter forwards its clients' requests only to a process that accepts

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/clock"

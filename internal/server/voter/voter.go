@@ -89,7 +89,10 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	host.Metrics.RegisterBackgroundSpeed(host.Scheduler.GetRelativeSpeed)
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
-	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run, c.followAssignments, c.assigner.run} {
+	for _, run := range []func(context.Context){
+		c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings,
+		c.runCatchUp, c.features.run, c.creation.logWait, c.followAssignments, c.assigner.run,
+	} {
 		defer member.StartComponent(run)()
 	}
 	go c.tieredLog.runArchiver(serving, stopServing)
@@ -98,8 +101,8 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	reporter := &statusReporter{host: host, consensus: c, storage: storage, directory: directory}
 	err = host.Serve(serving, member.Role{
 		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
-		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, Assigner: c.assigner, ListElectionEvents: c.listElectionEvents,
-		KeyIndex: keyindex.NewClient(c.log), AddCursorStatus: reporter.addCursorStatus,
+		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
+		KeyIndex: keyindex.NewClient(c.log), AddCursorStatus: reporter.addCursorStatus, ClusterCommander: c.creation, Assigner: c.assigner,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:        c.mesh.serveConn,
 			transport.ChannelLeaderProbe: leaderprobe.ServeConn,
@@ -154,6 +157,9 @@ func openStore(ctx context.Context, host *member.Host, placement slotPlacement, 
 
 func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image raft.DiskImage) (err error) {
 	config := host.Config
+	if c.creation, err = newCreation(config, c, image); err != nil {
+		return err
+	}
 	if c.tieredLog, err = newTieredLog(host, store, c, image); err != nil {
 		return err
 	}
