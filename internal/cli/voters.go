@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
@@ -108,7 +110,8 @@ type voterAssignment struct {
 	cluster    *client.Client
 	output     io.Writer
 	// addresses are the voters that can pass the request to the leader. The first is tried next.
-	addresses []string
+	addresses        []string
+	copiedBatchCount event.Index
 	// lastLine is the last report of progress.
 	lastLine                        string
 	lastProgressTime, lastPrintTime time.Time
@@ -177,7 +180,7 @@ func (a *voterAssignment) waitUntilAssigned(ctx context.Context) (client.VoterAs
 		case err == nil && progress.State == client.AssignDone:
 			return progress.Assignment, nil
 		case err == nil && progress.State == service.AssignCopying:
-			a.reportProgress(fmt.Sprintf("copying: %d of %d batches", progress.CopiedBatchCount, progress.CommittedBatchCount), copyReportInterval)
+			progress.Detail = a.reportCopy(ctx, progress)
 		case err == nil:
 			a.reportProgress(fmt.Sprintf("%s: %s", progress.State, progress.Detail), 0)
 		case isFinalAssignError(err) || ctx.Err() != nil:
@@ -185,8 +188,8 @@ func (a *voterAssignment) waitUntilAssigned(ctx context.Context) (client.VoterAs
 		default:
 			a.addresses = append(a.addresses[1:], a.addresses[0])
 		}
-		// A copy of a checkpoint advances no batch, and a process that has stopped ends these states.
-		if err == nil && progress.State != service.AssignWaiting {
+		// The status of a recovering voter explains its own delays, and the state ends if it stops.
+		if err == nil && progress.State == service.AssignRecovering {
 			a.lastProgressTime = time.Now()
 		}
 		if time.Since(a.lastProgressTime) > a.connection.timeout {
@@ -199,6 +202,19 @@ func (a *voterAssignment) waitUntilAssigned(ctx context.Context) (client.VoterAs
 			return client.VoterAssignment{}, ctx.Err()
 		}
 	}
+}
+
+// reportCopy prefers the learner's own account, which also covers the copy of a checkpoint. It returns the cause of a stall.
+func (a *voterAssignment) reportCopy(ctx context.Context, progress client.AssignProgress) (stallCause string) {
+	ctx, cancel := context.WithTimeout(ctx, voterStatusTimeout)
+	defer cancel()
+	status, _ := a.cluster.GetStatus(ctx, cmp.Or(a.request.Address, progress.Assignment.Address)) // The leader's figures suffice.
+	if status.CatchUp != nil || progress.CopiedBatchCount != a.copiedBatchCount {
+		a.copiedBatchCount, a.lastProgressTime = progress.CopiedBatchCount, time.Now()
+	}
+	leaderFigures := fmt.Sprintf("batch %d of %d", progress.CopiedBatchCount, progress.CommittedBatchCount)
+	a.reportProgress("copying: "+cmp.Or(formatCatchUp(status.CatchUp), leaderFigures), copyReportInterval)
+	return strings.Join(append([]string{"the copy stays at " + leaderFigures}, status.Warnings...), "; ")
 }
 
 func isFinalAssignError(err error) bool {

@@ -61,5 +61,5 @@ func (r *Replica) handleInvitation(invitation *Message) {
 // isCopyingFirst reports whether this voter pulls committed batches before its fence.
 // That replaces only batches which conflict with a committed one, and so can never commit.
 func (r *Replica) isCopyingFirst() bool {
-	return r.phase == PhaseAsking && (r.isLearner() && r.now < r.learner.copyUntil || r.isAheadOfTrustedPeers(&r.recovery.asked))
+	return r.phase == PhaseAsking && (r.now < r.learner.copyUntil || r.isAheadOfTrustedPeers(&r.recovery.asked))
 }

@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/archive"

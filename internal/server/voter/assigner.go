@@ -252,6 +252,8 @@ func (a *assigner) checkProcess(request service.AssignRequest, peer *peerProcess
 		return refuse("is named %q, expected %q; correct the address, or pass that name to rename the voter", peer.Name, request.Name)
 	case peer.Address != request.Address:
 		return refuse("advertises %s; use that address, or correct its --advertise", peer.Address)
+	case peer.slot != raft.VoterID(request.Slot) && peer.table.clusterID.IsZero() && len(peer.table.slots) == a.consensus.voterCount:
+		return errors.New("it has not restarted in the invited slot yet, which needs an empty data directory")
 	case peer.slot != raft.VoterID(request.Slot):
 		return refuse("has another slot's data directory, or another voter count in --voters; start it with an empty directory and %d voters", a.consensus.voterCount)
 	}

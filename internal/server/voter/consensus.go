@@ -146,12 +146,6 @@ func (c *consensus) applySummary(effects *node.Effects) {
 	if current.Phase != previous.Phase {
 		c.logger.Info("voter phase changed", "phase", current.Phase, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}
-	// In gossip, a process without a slot must not keep a voter's name.
-	if current.IsInert && !previous.IsInert {
-		c.mesh.host.LeaveGossip()
-	} else if previous.IsInert && !current.IsInert {
-		c.mesh.host.RejoinGossip()
-	}
 	if current.IsCommitStalled != previous.IsCommitStalled && current.Leader == c.self {
 		c.logger.Warn("commit stall changed", "is_stalled", current.IsCommitStalled, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}

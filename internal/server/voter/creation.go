@@ -68,7 +68,7 @@ func (r *creation) isAwaited() bool {
 
 func (r *creation) addStatus(status *service.Status) {
 	switch status.AwaitsCreation = r.isAwaited(); {
-	case !status.AwaitsCreation:
+	case !status.AwaitsCreation || r.consensus.mesh.isUnlisted():
 	case !r.pinnedID.IsZero():
 		status.Warnings = append(status.Warnings, fmt.Sprintf(pinnedVoterWarning, r.pinnedID))
 	case r.isRestored:

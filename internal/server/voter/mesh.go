@@ -47,7 +47,8 @@ type mesh struct {
 	// voterSet is initialNames joined by commas.
 	voterSet string
 	// nonce identifies this process on all its connections. It is not 0.
-	nonce uint64
+	nonce     uint64
+	startTime time.Time
 	// restart stops the voter. After errSlotChanged, Run starts it with statedPlacement.
 	restart         func(error)
 	statedPlacement *slotPlacement
@@ -86,7 +87,7 @@ type peerLane struct {
 func newMesh(host *member.Host, c *consensus, placement slotPlacement) *mesh {
 	m := &mesh{
 		slotPlacement: placement, host: host, consensus: c, voterSet: strings.Join(placement.initialNames, ","), nonce: rand.Uint64() | 1,
-		inboundPeers: map[*transport.Conn]*peerProcess{},
+		startTime: time.Now(), inboundPeers: map[*transport.Conn]*peerProcess{},
 	}
 	for id := range m.peers {
 		for lane := range laneCount {

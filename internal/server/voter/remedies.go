@@ -154,11 +154,9 @@ func (c *consensus) describeMissingSlotLocked(waitReason raft.WaitReason) string
 	case c.mesh.isRenamedLocked() && !c.node.Summary.IsInert:
 		return fmt.Sprintf("this process has the slot of the voter %s. Correct --name, or to rename that voter, run %s`", slot.Name, command)
 	}
-	for _, lanes := range c.mesh.peers {
-		if err := lanes[laneControl].mismatch; errors.Is(err, errUnlisted) && c.mesh.isFormingLocked() {
-			return fmt.Sprintf("%v. Correct --name and --voters, or to replace the voter NAME, run `quorlog voters assign NAME --address %s --name %s`",
-				err, own.Address, own.Name)
-		}
+	if err := c.mesh.findUnlistedErrorLocked(); err != nil {
+		return fmt.Sprintf("%v. Correct --name and --voters, or to replace the voter NAME, run `quorlog voters assign NAME --address %s --name %s`",
+			err, own.Address, own.Name)
 	}
 	return ""
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -81,6 +82,7 @@ func (m *mesh) isAcceptedLocked(peer *peerProcess) bool {
 // refreshRoutesLocked follows each tick. It ends the outbound connections to processes that have lost their slots.
 func (m *mesh) refreshRoutesLocked() {
 	m.publishAssignmentsLocked()
+	m.updateGossipLocked()
 	for slot := range raft.VoterID(m.consensus.voterCount) {
 		for lane := range laneCount {
 			route := &m.peers[slot][lane]
@@ -95,6 +97,33 @@ func (m *mesh) refreshRoutesLocked() {
 			route.outbound.Abort()
 		}
 	}
+}
+
+// updateGossipLocked keeps a process without a slot from claiming a voter's name in gossip. An empty one first waits for a cluster's answer.
+func (m *mesh) updateGossipLocked() {
+	hasMetCluster := !m.table.clusterID.IsZero() || m.findUnlistedErrorLocked() != nil
+	isUndecided := m.isEmpty && m.isFormingLocked() && (hasMetCluster || time.Since(m.startTime) < gossipJoinDelay)
+	if isUndecided || m.consensus.replica.GetSummary().IsInert {
+		m.host.LeaveGossip()
+	} else {
+		m.host.RejoinGossip()
+	}
+}
+
+// findUnlistedErrorLocked returns nil unless this empty process has reached a cluster that has other names than --voters.
+func (m *mesh) findUnlistedErrorLocked() error {
+	for slot := range m.peers {
+		if err := m.peers[slot][laneControl].mismatch; err != nil && m.isFormingLocked() && errors.Is(err, errUnlisted) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *mesh) isUnlisted() bool {
+	m.consensus.mutex.Lock()
+	defer m.consensus.mutex.Unlock()
+	return m.findUnlistedErrorLocked() != nil
 }
 
 // mayBeStaleLocked reports whether a new dial may reach a better process for slot than route has. The kernel of a hung process

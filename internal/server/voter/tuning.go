@@ -29,7 +29,9 @@ const (
 	// assignmentInterval bounds how long a ready assignment waits for its proposal.
 	assignmentInterval = 25 * time.Millisecond
 	// invitationLifetime ends the request of an operator who has stopped repeating it. It outlasts a failover of that operator's connection.
-	invitationLifetime    = 10 * time.Second
+	invitationLifetime = 10 * time.Second
+	// gossipJoinDelay lets an empty process learn whether its name belongs to another address.
+	gossipJoinDelay       = time.Second
 	invitationRedialDelay = 100 * time.Millisecond
 )
 

@@ -184,8 +184,8 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		HasFewThreads: hasFewThreads, GetIncarnationNonce: func() uint64 { return c.mesh.nonce },
 	})
 	host.Membership.Subscribe(c.observeMember)
-	// The first input keeps an inert process out of gossip.
-	c.applyInput(func(clock.Instant) {})
+	// An inert process must be out of gossip before that starts.
+	c.applyInput(func(clock.Instant) { c.mesh.refreshRoutesLocked() })
 	return err
 }
 
