@@ -51,8 +51,11 @@ type Config struct {
 type Replica struct {
 	config  Config
 	changed notify.Broadcast
-	// recentCommit belongs to Server.
-	recentCommit recentCommit
+	// recentCommit and snapshotSource belong to Server.
+	recentCommit   recentCommit
+	snapshotSource snapshotSource
+	// partitionCounts caches FindPartitionCount for machine.
+	partitionCounts sync.Map
 
 	mutex   sync.Mutex
 	machine *Machine
@@ -173,6 +176,7 @@ func (r *Replica) discardStateLocked(cause error) {
 
 func (r *Replica) replaceMachineLocked(machine *Machine) {
 	r.machine, r.replayBytes = machine, r.replayBytes+checkpointReplayBytes
+	r.partitionCounts.Clear()
 	r.cancelRead()
 }
 
