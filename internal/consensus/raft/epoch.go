@@ -94,7 +94,6 @@ func (r *Replica) setEpoch(epoch Epoch) {
 func (r *Replica) addKnownEpoch(epoch Epoch) { r.state.Epochs.add(epoch, r.epochProof.statedEpochs[:]) }
 
 // adoptInitialEpoch gives a directory without an epoch that of a confirmed peer, or firstEpoch.
-// The write precedes every batch from that peer, so that an empty directory in a clone becomes a clone's.
 func (r *Replica) adoptInitialEpoch(epoch Epoch) {
 	if !r.hasEpoch() && epoch != 0 && r.state.IsEstablished {
 		r.setEpoch(epoch)
@@ -102,22 +101,28 @@ func (r *Replica) adoptInitialEpoch(epoch Epoch) {
 	}
 }
 
-// updateEpoch follows a complete fence. It starts an epoch only if every peer has stored it, which an untrusted one does before it reports.
-func (r *Replica) updateEpoch(reports *[MaxVoters]report) {
+// inheritEpoch takes the epoch of the first trusted peer that a recovering process hears. The write precedes
+// those of that peer's batches and incarnations, so a directory that receives them in a clone has the clone's epoch.
+func (r *Replica) inheritEpoch(message *Message) {
+	r.adoptInitialEpoch(message.Epoch)
+	if p := &r.epochProof; !p.hasInherited && !r.isFenced() && message.Flags.Has(FlagTrusted) && message.Epoch > firstEpoch {
+		p.hasInherited = true
+		r.setEpoch(message.Epoch)
+		r.persistState()
+	}
+}
+
+// updateEpochs follows a complete fence. It starts an epoch only if every peer has stored it, which an untrusted one does before it reports.
+func (r *Replica) updateEpochs(reports *[MaxVoters]report) {
 	if !r.hasEpoch() {
 		return
 	}
-	next := r.state.Epochs.Current
-	if !r.isTrusted() && r.countPeers(func(id VoterID) bool { return slices.Contains(reports[id].knownEpochs, Epoch(r.nonce)) }) == len(r.peerIDs) {
-		next = Epoch(r.nonce)
-	}
 	for _, reply := range reports {
-		if reply.flags.Has(FlagTrusted) && reply.epoch != 0 {
-			next = reply.epoch
-		}
 		for _, known := range slices.Backward(reply.knownEpochs) {
 			r.addKnownEpoch(known)
 		}
 	}
-	r.setEpoch(next)
+	if r.countPeers(func(id VoterID) bool { return slices.Contains(reports[id].knownEpochs, Epoch(r.nonce)) }) == len(r.peerIDs) {
+		r.setEpoch(Epoch(r.nonce))
+	}
 }

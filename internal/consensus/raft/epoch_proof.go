@@ -6,7 +6,7 @@ package raft
 // Every voter stored a true epoch and only a minority has lost it, so majority-1 peers list the epoch of an intact directory.
 // A clone's directory is a lost disk itself, so at most majority-2 running peers are its witnesses.
 type epochProof struct {
-	isConfirmed bool
+	isConfirmed, hasInherited bool
 	// round numbers this process's queries.
 	round   uint64
 	answers [MaxVoters]epochAnswer

@@ -22,6 +22,9 @@ func (r *Replica) StepUndialed(now clock.Instant, message *Message) {
 		return
 	}
 	r.observeStatedAddress(message)
+	if message.ClusterID == r.state.ClusterID && message.Vector[message.From] == r.state.Vector[message.From] && message.Flags.Has(FlagOwner) {
+		r.observeOwner(message) // A dial may reach the other process.
+	}
 	switch {
 	case message.Kind == KindEpochQuery && message.ClusterID == r.state.ClusterID:
 		r.handleEpochQuery(message)

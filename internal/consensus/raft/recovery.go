@@ -54,15 +54,14 @@ type report struct {
 	// isDisputed is true if this voter's disk has a higher incarnation of the sender.
 	isDisputed  bool
 	receivedAt  clock.Instant
-	epoch       Epoch
 	knownEpochs []Epoch
 }
 
 func (r *Replica) newReport(message *Message) report {
 	return report{
 		nonce: message.Nonce, flags: message.Flags, term: message.Term, last: message.Last, commit: message.Commit, receivedAt: r.now,
-		epoch: message.Epoch, knownEpochs: message.KnownEpochs,
-		isDisputed: message.Vector[message.From].isBefore(r.state.Vector[message.From]),
+		knownEpochs: message.KnownEpochs,
+		isDisputed:  message.Vector[message.From].isBefore(r.state.Vector[message.From]),
 	}
 }
 
@@ -320,7 +319,7 @@ func (r *Replica) finishFencing() {
 			r.state.Vector[id] = r.recovery.confirmedVector[id]
 		}
 	}
-	r.updateEpoch(&replies)
+	r.updateEpochs(&replies)
 	term := max(r.state.Term, own.Term)
 	for _, reply := range replies {
 		term = max(term, reply.term)

@@ -215,7 +215,7 @@ func (r *Replica) stepInvitation(message *Message) (isProcessed bool) {
 
 // observeSender merges the sender's fields, and reports whether the rest of message counts.
 func (r *Replica) observeSender(message *Message) bool {
-	r.adoptInitialEpoch(message.Epoch)
+	r.inheritEpoch(message)
 	r.mergeVector(message)
 	r.adoptAssignment()
 	if message.Kind == KindIncarnationQuery {

@@ -25,7 +25,7 @@ func requireFormatRefusal(t *testing.T, host machine, path string) {
 
 func TestNewerFilesAreRefused(t *testing.T) {
 	for path, payload := range map[string][]byte{
-		"/data/state-2":             {2},
+		"/data/state-2":             {stateVersionWithEpochs + 1},
 		"/data/restored":            {siblingOriginVersion + 1},
 		"/data/checkpoint/complete": {2},
 		"/data/logstate":            {0: 1, len(event.ClusterID{}): byte(wire.MaxFeatureLevel + 1)},

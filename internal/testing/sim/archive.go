@@ -112,10 +112,10 @@ func (v *voter) installCheckpoint(copied copiedCheckpoint, copyOperationCount, o
 	d.interruptAfter(openOperationCount, func() { _, _, _ = voterstore.Open(v.getStoreConfig()) }) // The process dies before it uses the result.
 	d.data.Kill()
 	d.runtime.Kill()
-	attestations, processID := v.replica.GetAttestations(), v.processID
+	isAttested, processID := v.replica.IsAttested(), v.processID
 	c.schedule(time.Millisecond, func() {
 		if v.processID == processID && !v.isRemoved && v.isAttestable() {
-			v.attestations = attestations
+			v.isAttested = isAttested
 		}
 		v.start()
 	})

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"math"
-	"slices"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -15,12 +14,8 @@ import (
 // attestAsRequested is an operator who gives each of voters the attestation that its status asks for.
 func (s *script) attestAsRequested(voters ...*voter) {
 	for _, v := range voters {
-		switch v.getWaitReason() {
-		case raft.WaitReasonUnprovenDisk, raft.WaitReasonUnansweredFence:
+		if isAttestationOffered(v.getWaitReason()) {
 			v.replica.AttestIntact()
-		case raft.WaitReasonTakeover, raft.WaitReasonUnprovenOrigin:
-			v.replica.AttestTakeover()
-		default:
 		}
 	}
 }
@@ -48,6 +43,9 @@ func (s *script) interruptRecoveries(v *voter, attemptCount int) (fences *messag
 
 // commitOnReplacementOfE commits an event on A, B and replacement, and stops those three.
 func commitOnReplacementOfE(s *script, replacement *voter) {
+	if replacement.address != s.e.address {
+		s.commitAssignment(replacement)
+	}
 	replacement.start()
 	s.waitForVerification(replacement)
 	s.holdMessages(raft.KindAppend, s.a, s.c, s.d)
@@ -67,7 +65,7 @@ func TestAttestedVoterWithUnfencedIncarnationsDoesNotOutrankItsReplacement(t *te
 	for name, prepare := range map[string]func(original, replacement *voter){
 		"empty":                 func(_, _ *voter) {},
 		"empty at same address": func(original, replacement *voter) { replacement.address = original.address },
-		"copied directory":      func(original, replacement *voter) { replacement.disk.data = original.disk.images[0].Clone() },
+		"cloned directory":      func(original, replacement *voter) { replacement.disk.data = original.disk.images[0].Clone() },
 	} {
 		for _, attemptCount := range []int{1, 3} {
 			t.Run(fmt.Sprint(name, " after ", attemptCount, " attempts"), func(t *testing.T) {
@@ -102,6 +100,7 @@ func TestFencingVoterRemembersItsReplacement(t *testing.T) {
 		stored := s.e.disk.state.Vector[s.e.id]
 		s.e.resume()
 		applyToEach((*voter).start, s.a, s.b)
+		s.allowCandidates(s.a)
 		s.waitUntil("E stores a higher incarnation", func() bool { return s.e.disk.state.Vector[s.e.id] != stored })
 		applyToEach((*voter).kill, s.a, s.b)
 		s.e.rebootHost()
@@ -186,110 +185,4 @@ func TestAttestationDoesNotCountADiskWithADamagedLastBatch(t *testing.T) {
 			})
 		})
 	}
-}
-
-// misplaceForkAfterPowerCut gives E a directory from a copy that ran without absentVoters. No disk records the last commit, which
-// laggingVoters lack.
-func misplaceForkAfterPowerCut(s *script, batchCount int, absentVoters, laggingVoters []*voter) {
-	s.e.kill()
-	forked := s.e.buildForkedDirectory(s.e.disk.data, batchCount, absentVoters...)
-	s.e.start()
-	appends := s.holdMatching(func(sent envelope) bool {
-		return sent.Kind == raft.KindAppend && slices.Contains(laggingVoters, sent.receiver)
-	})
-	s.commitAppend("after-the-copy")
-	s.runFor(settleDelay)
-	applyToEach((*voter).cutPower, s.voters...)
-	appends.stopCollecting()
-	s.e.misplaceDirectory(forked)
-	s.startAll()
-	s.runFor(observationPeriod)
-}
-
-func TestTakeoverDoesNotAdmitARefutedCopy(t *testing.T) {
-	for name, misplace := range map[string]func(*script, int){
-		"two peers have the batch": func(s *script, batchCount int) {
-			misplaceForkAfterPowerCut(s, batchCount, nil, []*voter{s.c, s.d})
-			for _, intact := range s.voters[:4] {
-				s.expectWaitReason(intact, raft.WaitReasonUnprovenDisk, s.e)
-			}
-		},
-		"copy of a bare majority": func(s *script, batchCount int) {
-			misplaceForkAfterPowerCut(s, batchCount, []*voter{s.a, s.b}, nil)
-		},
-	} {
-		for _, batchCount := range []int{1, 50} {
-			t.Run(fmt.Sprint(name, ", ", batchCount, " batches"), func(t *testing.T) {
-				runScript(t, func(s *script) {
-					s.copyNumberIncrement = 1 << 16
-					misplace(s, batchCount)
-					s.expectWaitReason(s.e, raft.WaitReasonCopiedDirectory)
-					for range 3 {
-						for _, v := range s.voters {
-							v.replica.AttestTakeover()
-						}
-						s.expectNoElection()
-					}
-				})
-			})
-		}
-	}
-}
-
-func TestIntactVotersResumeBesideARefutedCopyAfterAnAttestation(t *testing.T) {
-	runScript(t, func(s *script) {
-		misplaceForkAfterPowerCut(s, 50, nil, nil)
-		s.attestAsRequested(s.voters...)
-		s.commitAppend("next")
-	})
-}
-
-// The peers cannot refute this copy: it ran without A and B, and only those have the last batch.
-func TestTakeoverOfANameDoesNotVouchForTheOriginOfItsDirectory(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.e.kill()
-		forked := s.e.buildForkedDirectory(s.e.disk.data, 3, s.a, s.b)
-		for range 2 {
-			s.e.rebootHost()
-			s.waitForVerification(s.e)
-		}
-		appends := s.holdMessages(raft.KindAppend, s.a, s.c, s.d)
-		s.commitAppend("after-the-copy")
-		applyToEach((*voter).cutPower, s.voters...)
-		appends.stopCollecting()
-		s.e.misplaceDirectory(forked)
-		s.startAll()
-		for range 3 {
-			s.expectNoElection()
-			for _, v := range s.voters {
-				if v.getWaitReason() == raft.WaitReasonTakeover {
-					v.replica.AttestTakeover()
-				}
-			}
-		}
-		s.expectNoElection()
-		s.expectTrue(s.e.getWaitReason() == raft.WaitReasonUnprovenOrigin, "E asks about the origin of its directory")
-	})
-}
-
-// The copy ran at the same addresses, so each voter takes its own disk for an old image until it is restarted.
-func TestRestartErasesTheIncarnationsOfARemovedCopy(t *testing.T) {
-	runScript(t, func(s *script) {
-		for _, moved := range s.voters {
-			moved.address = fmt.Sprint("copy-", moved.id)
-			moved.rebootHost()
-			s.waitForVerification(moved)
-		}
-		s.waitForConvergence()
-		applyToEach((*voter).cutPower, s.voters...)
-		s.e.misplaceDirectory(s.e.buildForkedDirectory(s.e.disk.data, 20))
-		s.startAll()
-		s.expectNoElection()
-		s.e.restoreOwnDirectory()
-		s.e.start()
-		s.runFor(observationPeriod)
-		applyToEach((*voter).kill, s.voters...)
-		s.startAll()
-		s.commitAppend("next")
-	})
 }

@@ -8,9 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -36,21 +34,6 @@ func (v *voter) isAttestable() bool {
 	return !v.isContested() && (!d.isLost || d.isOnlyReplaced) && (d.pendingScrubCount == 0 || d.hasDamagedTail)
 }
 
-// attestTakeovers is an operator who gives each takeover that a status asks for, except one that would vouch for a copy's directory.
-func (f *faultInjector) attestTakeovers() {
-	for _, target := range f.voters {
-		waitReason := target.getWaitReason()
-		if !target.isContested() && (waitReason == raft.WaitReasonTakeover || waitReason == raft.WaitReasonUnprovenOrigin && target.disk.setAside == nil) {
-			f.tracef("%s gets an attested takeover", target.name)
-			target.executeAction(func() {
-				if target.getWaitReason() == waitReason {
-					target.applyReplicaInput(func(clock.Instant) { target.replica.AttestTakeover() })
-				}
-			})
-		}
-	}
-}
-
 // replaceRecoveringVoter cuts a voter's power during its recovery, replaces it, and later puts it back and attests.
 // Independent faults rarely coincide in this way.
 func (f *faultInjector) replaceRecoveringVoter() {
@@ -63,6 +46,7 @@ func (f *faultInjector) replaceRecoveringVoter() {
 		}
 		target.cutPower()
 		f.duplicateTarget(target)
+		f.assignSlots()
 		f.scheduleUnlessStopped(f.drawDuration(0, 3*time.Second), func() {
 			if replacement := f.voters[target.id]; replacement.rival == target {
 				replacement.undoReplacement()

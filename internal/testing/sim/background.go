@@ -20,11 +20,6 @@ const (
 func (v *voter) runBackgroundWork() {
 	c, d := v.cluster, &v.disk
 	hasDivergedPeer := c.countVoters(func(peer *voter) bool { return peer.isRunning && areDiverged(v, peer) }) > 0
-	for _, index := range v.replica.ListRequiredLogPositionIndexes() {
-		if logPosition, isFound := v.findLogPosition(index); isFound {
-			v.replica.ReportStoredLogPosition(logPosition)
-		}
-	}
 	if d.isDiverged {
 		v.replica.SetHealth(raft.Health{HasDivergedPeer: hasDivergedPeer})
 		return
@@ -33,6 +28,7 @@ func (v *voter) runBackgroundWork() {
 	v.checkExitDetection()
 	v.updateIndex()
 	v.updateState()
+	v.runAssignmentWork()
 	v.intake.runStep()
 	isCatchingUp := v.summary.CatchUp != raft.CatchUpNone && !d.isCatchUpStalled
 	if isCatchingUp {
@@ -60,7 +56,7 @@ func (v *voter) runBackgroundWork() {
 	}
 	hasFreeSpace, err := d.store.HasFreeSpace()
 	c.checker.requireSuccess(err)
-	v.replica.SetHealth(raft.Health{IsIneligible: len(damage) > 0, IsStorageFull: !hasFreeSpace, HasDivergedPeer: hasDivergedPeer, FeatureLevel: c.featureLevel})
+	v.replica.SetHealth(raft.Health{IsIneligible: len(damage) > 0, IsStorageFull: !hasFreeSpace, HasDivergedPeer: hasDivergedPeer, FeatureLevel: v.getFeatureLevel()})
 }
 
 // fetchBatches asks a random other voter for committed batches.

@@ -22,11 +22,12 @@ type checker struct {
 	commitTerm event.Term
 	leaders    map[event.Term]string
 	// fenced has each name's highest incarnation that completed its fence.
-	fenced  raft.Vector
-	votes   map[voteKey]raft.VoterID
-	stored  map[string]event.DirectoryEntry
-	appends map[appendKey]*appendRecord
-	state   stateTrace
+	fenced      raft.Vector
+	votes       map[voteKey]raft.VoterID
+	stored      map[string]event.DirectoryEntry
+	appends     map[appendKey]*appendRecord
+	state       stateTrace
+	assignments assignmentTrace
 	// topics are those of the events in log, sorted by name.
 	topics []service.Topic
 }
@@ -100,6 +101,7 @@ func (k *checker) observeCommit(v *voter, batches []event.Batch) {
 			k.recordAppends(batch)
 			k.recordEvents(batch)
 			k.recordStateWrites(batch)
+			k.recordAssignments(batch)
 			k.checkDurability()
 		}
 		k.requireCommitted(v.name, batch.LogPosition())

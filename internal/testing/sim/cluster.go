@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
@@ -56,7 +58,7 @@ type cluster struct {
 	falseDeathCount int
 	// forwardedBatchCount counts the batches that forwarders have sent.
 	forwardedBatchCount int
-	// voters has the latest machine of each name, and machines also those that were replaced.
+	// voters has the configured machine of each slot, and machines also those that were replaced.
 	voters, machines []*voter
 	followers        []*follower
 	gateways         []*uplink
@@ -67,23 +69,26 @@ type cluster struct {
 	// interceptRequest does the same for an uplink's request, which transmit sends.
 	interceptRequest func(transmit func()) bool
 
-	// hasHadLostDisk is true for a name once its disk was wiped, rolled back or corrupted, or it had a second machine.
-	// A misplaced directory has incarnations of every name.
-	hasHadLostDisk [raft.MaxVoters]bool
-	// hasMisplacedDirectory is true once a voter has had the directory of a copy or of another cluster.
-	hasMisplacedDirectory bool
-	// hasRolledBackDisk is true once rollBackDisk has run on a voter.
-	hasRolledBackDisk bool
-	// featureLevel is what the voters report to their replicas.
-	featureLevel wire.FeatureLevel
-	// copyNumberIncrement, unless 0, is what a copy of the cluster adds to the numbers of its incarnations.
-	copyNumberIncrement uint64
+	// interceptAssignment does the same for a leader's proposal.
+	interceptAssignment func(raft.Assignment) bool
+
+	// The log has initialFeatureLevel before upgradeIndex, and wire.FeatureLevel4 from it on.
+	// While upgradeIndex is 0, a leader sets it at or after upgradeAt.
+	initialFeatureLevel wire.FeatureLevel
+	upgradeIndex        event.Index
+	upgradeAt           clock.Instant
+	// skipsDialCheck lets every process reach every replica. No promise may depend on that check.
+	skipsDialCheck bool
+	// cloneNumberIncrement, unless 0, is what a clone of the cluster adds to the numbers of its incarnations.
+	cloneNumberIncrement uint64
+	// hasInterruptedClone is true once a voter has had the directory of a clone that did not complete its cold start.
+	hasInterruptedClone bool
 	// wrongClockNames lists the voters whose wall clocks were stepped.
 	wrongClockNames []string
 }
 
 func newCluster(random *rand.Rand, chosen settings, trace io.Writer) *cluster {
-	c := &cluster{settings: chosen, random: random, trace: trace, featureLevel: wire.MaxFeatureLevel, hostsByAddress: map[string]*host{}}
+	c := &cluster{settings: chosen, random: random, trace: trace, initialFeatureLevel: wire.FeatureLevel3, upgradeIndex: 1, hostsByAddress: map[string]*host{}}
 	c.network = network{cluster: c, networkConditions: healthyNetwork}
 	c.checker = newChecker(c)
 	for id := range raft.VoterID(chosen.voterCount) {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/quorlog/quorlog/internal/consensus/raft"
 )
 
 // healFaults ends all faults, but may leave a minority of voters down if the others need no recovery.
@@ -28,7 +26,9 @@ func (c *cluster) healFaults() {
 	if c.drawChance(0.5) {
 		// A delayed fence from an earlier process could still send a voter back to recovery.
 		c.runFor(drawElement(c.random, 0, maxLongDelay))
-		if c.countVoters(func(v *voter) bool { return !v.isVerified() || v.hasLostDisk() || v.isContested() || !v.disk.hasMarker }) == 0 {
+		if c.countVoters(func(v *voter) bool {
+			return !v.isVerified() || v.hasLostDisk() || v.isContested() || v.isBeingAssigned() || !v.disk.hasMarker
+		}) == 0 {
 			for range c.getMajority() - 1 {
 				drawElement(c.random, c.voters...).kill()
 			}
@@ -41,44 +41,13 @@ func (c *cluster) requireProgress() {
 	request, isAcknowledged := c.buildAppend(fmt.Sprint("probe-", c.now), ""), false
 	for deadline := c.now.Add(healingTimeout); !isAcknowledged || !c.hasConverged(); c.runFor(200 * time.Millisecond) {
 		if c.now > deadline {
-			if c.hasMisplacedDirectory && c.countVoters((*voter).isVerified) < c.getMajority() {
-				if slices.ContainsFunc(c.voters, (*voter).isRefutedAfterSupersession) {
-					c.checker.failf("no progress, because of the %s\n%s", refutedSupersessionBug, c.describeMembers())
-				}
-				if c.hasRolledBackDisk && slices.ContainsFunc(c.voters, (*voter).isRefutedByCopyIncarnations) {
-					c.checker.failf("no progress, because of the %s\n%s", refutedCopyIncarnationsBug, c.describeMembers())
-				}
-			}
 			c.checker.failf("no progress %s after healing; acknowledged: %t\n%s", healingTimeout, isAcknowledged, c.describeMembers())
 		}
-		c.completeTakeovers()
+		c.completeAssignments()
 		if !isAcknowledged {
 			c.sendAttempt(request, func() { isAcknowledged = true })
 		}
 	}
-}
-
-// These mark the only failures of the progress check that are expected. The README's known issues describe them.
-const (
-	refutedSupersessionBug     = "open bug hang-287"
-	refutedCopyIncarnationsBug = "open bug hang-470"
-)
-
-// isRefutedAfterSupersession also requires that the voter has the committed log, so that a restore would lose nothing.
-func (v *voter) isRefutedAfterSupersession() bool {
-	return v.disk.state.IsSuperseded && v.isRefutedWithCommittedLog()
-}
-
-// isRefutedByCopyIncarnations requires an intact disk that has stored a copy's incarnation of a peer whose disk is intact too.
-func (v *voter) isRefutedByCopyIncarnations() bool {
-	hasCopyIncarnation := func(peer *voter) bool {
-		return peer != v && !peer.hasLostDisk() && strings.HasPrefix(v.disk.state.Vector[peer.id].Address, copyAddressPrefix)
-	}
-	return !v.hasLostDisk() && v.isRefutedWithCommittedLog() && slices.ContainsFunc(v.cluster.voters, hasCopyIncarnation)
-}
-
-func (v *voter) isRefutedWithCommittedLog() bool {
-	return v.isRunning && v.getWaitReason() == raft.WaitReasonCopiedDirectory && !v.disk.store.Log().LogPosition().IsBehind(v.cluster.checker.getCommit())
 }
 
 func (c *cluster) hasConverged() bool {
@@ -93,8 +62,8 @@ func (c *cluster) describeMembers() string {
 	var description strings.Builder
 	for _, v := range c.machines {
 		waitReason, missing := v.replica.FindWaitReason()
-		fmt.Fprintf(&description, "%s: running %t, %+v, wait reason %d %v, indexed %d, applied %d, damage %v\n",
-			v.name, v.isRunning, v.summary, waitReason, missing, v.intake.index.LogPosition().Index, v.state.machine.LogPosition().Index, v.disk.store.ListDamage())
+		fmt.Fprintf(&description, "%s at %s: vector %v, running %t, %+v, wait reason %d %v, indexed %d, applied %d, damage %v\n",
+			v.name, v.address, v.disk.state.Vector, v.isRunning, v.summary, waitReason, missing, v.intake.index.LogPosition().Index, v.state.machine.LogPosition().Index, v.disk.store.ListDamage())
 	}
 	for _, f := range c.followers {
 		fmt.Fprintf(&description, "%s: index %d\n", f.name, f.view.LogPosition().Index)

@@ -117,10 +117,11 @@ func (v *voter) applyWrites(count int) {
 	c.checker.requireSuccess(err)
 	for _, write := range writes {
 		if write.State != nil {
+			c.checker.checkIncarnation(v, write.State)
 			d.state = *write.State
 		}
 		d.recordBatches(write.Batches)
-		d.hasMarker, d.isLost = write.IsVerified, d.isLost && (!write.IsVerified || !v.hasHighestIncarnation())
+		d.hasMarker, d.isLost = write.IsVerified, d.isLost && (!write.IsVerified || !v.hasHighestIncarnation() || v.isUnassigned())
 		if !d.isLost {
 			d.setAside, d.isOnlyReplaced = nil, false
 		}
@@ -134,4 +135,9 @@ func (v *voter) applyWrites(count int) {
 func (v *voter) hasHighestIncarnation() bool {
 	fenced, own := v.cluster.checker.fenced[v.id], v.disk.state.Vector[v.id]
 	return fenced.Number < own.Number || fenced.Number == own.Number && fenced.Nonce <= own.Nonce
+}
+
+// isUnassigned is true if a committed assignment has a higher generation than this directory.
+func (v *voter) isUnassigned() bool {
+	return v.disk.state.Vector[v.id].GetGeneration() < v.cluster.checker.assignments.generations[v.id]
 }

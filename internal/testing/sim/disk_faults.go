@@ -74,7 +74,7 @@ func (v *voter) cutPower() {
 func (v *voter) replaceDisk(replacement *vfs.Memory) {
 	v.kill()
 	v.disk.data, v.disk.isLost, v.disk.hasMarker, v.disk.setAside = replacement, true, false, nil
-	v.disk.isOnlyReplaced, v.cluster.hasHadLostDisk[v.id] = false, true
+	v.disk.isOnlyReplaced = false
 }
 
 func (v *voter) wipeDisk() {
@@ -93,7 +93,6 @@ func (v *voter) saveDiskImage() {
 func (v *voter) rollBackDisk() {
 	v.replaceDisk(drawElement(v.cluster.random, v.disk.images...).Clone())
 	v.disk.data.Crash(v.cluster.random)
-	v.cluster.hasRolledBackDisk = true
 	v.cluster.tracef("%s is rolled back", v.name)
 }
 
@@ -120,7 +119,7 @@ func (v *voter) corruptDisk() {
 func (v *voter) flipBit(filePath string, bitIndex int64) {
 	v.cluster.tracef("%s has bit %d of %s flipped", v.name, bitIndex, filePath)
 	v.cluster.checker.requireSuccess(v.disk.data.FlipBit(filePath, bitIndex))
-	v.disk.pendingScrubCount, v.disk.hasDamagedTail, v.cluster.hasHadLostDisk[v.id] = 2, false, true
+	v.disk.pendingScrubCount, v.disk.hasDamagedTail = 2, false
 }
 
 // hasLostDisk reports whether the voter counts towards the minority of disks that may be lost.

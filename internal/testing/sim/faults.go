@@ -22,7 +22,7 @@ func (c *cluster) startFaults() *faultInjector {
 		f.killVoter, f.killMember, f.rebootVoter, f.rebootAllVoters, f.pauseHost, f.partitionHosts, f.cutLinks, f.degradeNetwork,
 		f.jumpClock, f.stallDisk, f.fillDisk, f.loseDisk, f.loseDisk, f.corruptDisk, f.accuseLeader, f.transferLeadership,
 		f.duplicateVoter, f.moveVolumes, f.misplaceDirectory, f.attestIntactDisks, f.loseQuorumOverlap, f.misplaceDirectoryAfterPowerCut,
-		f.slowDownLink, f.slowDownCPU, f.attestTakeovers, f.replaceRecoveringVoter, f.damageTailAfterPowerCut,
+		f.slowDownLink, f.slowDownCPU, f.assignSlots, f.copyFiles, f.changeResolution, f.replaceRecoveringVoter, f.damageTailAfterPowerCut,
 	} {
 		for range drawElement(c.random, 0, 0, 1, 1, 4) {
 			enabled = append(enabled, inject)
@@ -152,18 +152,22 @@ func (f *faultInjector) fillDisk() {
 }
 
 func (c *cluster) mayLoseDisk(target *voter) bool {
-	return c.countVoters(func(v *voter) bool { return v == target || v.hasLostDisk() || v.isContested() }) < c.getMajority()
+	return c.countVoters(func(v *voter) bool { return v == target || v.hasLostDisk() || v.isContested() || v.isBeingAssigned() }) < c.getMajority()
 }
 
 // attestIntactDisks is an operator who knows which disks lost nothing. That a disk is damaged, or that an empty
 // machine has had its name, is for the voter to find.
 func (f *faultInjector) attestIntactDisks() {
 	for _, target := range f.voters {
-		if waitReason := target.getWaitReason(); (waitReason == raft.WaitReasonUnprovenDisk || waitReason == raft.WaitReasonUnansweredFence) && target.isAttestable() {
+		if waitReason := target.getWaitReason(); isAttestationOffered(waitReason) && target.isAttestable() {
 			f.tracef("%s is attested to be intact", target.name)
 			target.replica.AttestIntact()
 		}
 	}
+}
+
+func isAttestationOffered(waitReason raft.WaitReason) bool {
+	return waitReason == raft.WaitReasonUnprovenDisk || waitReason == raft.WaitReasonUnansweredFence || waitReason == raft.WaitReasonSupersededDisk
 }
 
 // loseQuorumOverlap lets a bare majority commit, and then connects another majority whose only

@@ -48,50 +48,48 @@ func TestFenceReplyOfSupersededIncarnationIsCancelledWhenItsSuccessorIsAlreadyKn
 	})
 }
 
-// A marker proves that E lost nothing, but not that no replacement acknowledged batches under its name since.
-func TestVoterWithMarkerAndNewAddressDoesNotOutrankItsReplacement(t *testing.T) {
+// The attestation is true of the disk of E, but a clone of that disk recovers under the same DNS name.
+func TestAttestedVoterDoesNotOutrankAConcurrentClone(t *testing.T) {
 	for _, fenceCount := range []int{1, 2} {
-		for _, isCopy := range []bool{false, true} {
-			t.Run(fmt.Sprint(fenceCount, " fences, copy ", isCopy), func(t *testing.T) {
-				runScript(t, func(s *script) { raceWithReplacement(s, fenceCount, isCopy) })
-			})
-		}
+		t.Run(fmt.Sprint(fenceCount, " fences"), func(t *testing.T) {
+			runScript(t, func(s *script) { raceWithClone(s, fenceCount) })
+		})
 	}
 }
 
-// raceWithReplacement lets E choose an incarnation fenceCount times between the ask and the fence of its replacement.
-// If isCopy, the replacement has a copy of the directory and the previous address, so its number rises only by 1.
-func raceWithReplacement(s *script, fenceCount int, isCopy bool) {
-	original, previousAddress := s.e, s.e.address
-	original.kill()
-	original.address = "changed"
+// raceWithClone lets E choose an incarnation fenceCount times between the ask and the fence of its clone.
+func raceWithClone(s *script, fenceCount int) {
+	original := s.e
+	s.skipsDialCheck = true
+	original.cutPower()
+	isAnnounced := false
 	s.holdMatching(func(sent envelope) bool {
-		return sent.sender == original && sent.Flags.Has(raft.FlagOwner) && s.voters[original.id] == original
+		return sent.sender == original && sent.Flags.Has(raft.FlagOwner) && !isAnnounced
 	})
-	replacement := original.replaceMachine()
-	if isCopy {
-		replacement.address, replacement.disk.data = previousAddress, original.disk.data.Clone()
-	}
-	s.voters[original.id] = original
-	replacement.start()
-	s.waitUntil("the replacement chooses its incarnation", func() bool { return replacement.summary.Phase == raft.PhaseFencing })
-	replacement.disk.isStalled = true
+	clone := original.replaceMachine()
+	clone.address, clone.disk.data = original.address, original.disk.data.Clone()
+	clone.start()
+	s.waitUntil("the clone chooses its incarnation", func() bool { return clone.summary.Phase == raft.PhaseFencing })
+	clone.disk.isStalled = true
 	s.holdMessages(raft.KindIncarnationQueryReply, s.a, original)
 	s.holdMessages(raft.KindIncarnationQueryReply, s.b, original)
+	applyToEach(func(v *voter) { v.prefersRival = true }, s.machines...)
 	original.start()
+	original.replica.AttestIntact()
 	for range fenceCount {
 		s.waitUntil("E asks", func() bool { return original.summary.Phase == raft.PhaseAsking })
 		s.waitUntil("E fences", func() bool { return original.summary.Phase == raft.PhaseFencing })
 	}
 	s.runFor(settleDelay)
 	s.partitionVoters(original)
-	s.voters[original.id] = replacement
-	replacement.disk.isStalled = false
-	s.waitForVerification(replacement)
+	applyToEach(func(v *voter) { v.prefersRival = false }, s.machines...)
+	isAnnounced, clone.disk.isStalled = true, false
+	s.waitForVerification(clone)
 	s.holdMessages(raft.KindAppend, s.a, s.c, s.d)
-	s.commitAppend("on-a-b-and-the-replacement")
+	s.commitAppend("on-a-b-and-the-clone")
 
 	s.partitionVoters(original, s.c, s.d)
+	s.c.prefersRival, s.d.prefersRival = true, true
 	s.expectNoElection()
 	s.expectTrue(!original.isVerified(), "E does not recover from C and D")
 }
@@ -140,7 +138,7 @@ func TestRecoveringVotersReportAnAbandonedFenceToItsOwner(t *testing.T) {
 		for _, receiver := range []*voter{s.c, s.e} {
 			s.waitUntil(receiver.name+" asks", func() bool { return receiver.summary.Phase == raft.PhaseAsking })
 			abandoned.To = receiver.id
-			receiver.receiveMessage(s.d, &abandoned)
+			receiver.receiveMessage(envelope{Message: &abandoned, sender: s.d, senderAddress: s.d.address, receiverAddress: receiver.address})
 		}
 		replies.stopCollecting()
 		s.waitForVerification(s.c, s.e, s.d)

@@ -1,9 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -32,54 +33,72 @@ func (v *voter) moveVolume(isReturning bool) {
 	v.address, d.runtime, d.bootCount, d.hasMarker = next.address, next.runtime, next.bootCount, false
 }
 
-// copyAddressPrefix starts the address of each incarnation that a voter took in a copy of the cluster.
-const copyAddressPrefix = "copy-"
+// cloneEpoch is that of every clone, so that their directories are witnesses of each other.
+const cloneEpoch raft.Epoch = 2
 
-// buildForkedDirectory returns a copy of data after it ran in a copy of the cluster, where every voter but absentVoters took a
-// new incarnation and a leader wrote batchCount batches. With one batch, the directory knows of no further commit.
-// An empty data gives the directory of another cluster.
-func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVoters ...*voter) *vfs.Memory {
-	c, config := v.cluster, v.getStoreConfig()
-	config.FS, config.RuntimeFS = data.Clone(), vfs.NewMemory()
-	forked := config.FS.(*vfs.Memory)
-	forked.SetCapacity(-1)
+// rewriteDirectory returns a block-level clone of data after the write that modify returns.
+func (v *voter) rewriteDirectory(data *vfs.Memory, modify func(raft.DiskImage) raft.DiskWrite) *vfs.Memory {
+	c, config, clone := v.cluster, v.getStoreConfig(), data.Clone()
+	config.FS, config.RuntimeFS = clone, vfs.NewMemory()
+	clone.SetCapacity(-1)
 	store, image, err := voterstore.Open(config)
 	c.checker.requireSuccess(err)
-	state, last := image.State, image.Committed
-	if len(image.Tail) > 0 {
-		last = image.Tail[len(image.Tail)-1].LogPosition()
-	}
-	if !state.IsEstablished {
-		state.ClusterID = event.NewClusterID([16]byte(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.random.Uint64()), 0)), event.LogPosition{})
-	}
-	state.IsEstablished, state.HasLostData, state.IsSuperseded = true, false, false
-	state.Term += drawElement[event.Term](c.random, 1, 5)
-	for id, copied := range c.voters {
-		if !slices.Contains(absentVoters, copied) {
-			state.Vector[id] = raft.Incarnation{Number: state.Vector[id].Number + max(1, c.copyNumberIncrement), Nonce: raft.Nonce(c.random.Uint64() | 1), Address: fmt.Sprint(copyAddressPrefix, id)}
+	write := modify(image)
+	write.Sequence = 1
+	c.checker.requireSuccess(errors.Join(store.Apply([]raft.DiskWrite{write}), store.Close()))
+	return clone
+}
+
+// buildFileCopy returns a file-level copy of data, as it is after the check of the directory ID.
+func (v *voter) buildFileCopy(data *vfs.Memory) *vfs.Memory {
+	copied := v.rewriteDirectory(data, func(image raft.DiskImage) raft.DiskWrite {
+		image.State.DisownSlot(v.id)
+		return raft.DiskWrite{State: &image.State}
+	})
+	v.cluster.drawDirectoryID(copied)
+	return copied
+}
+
+// buildForkedDirectory returns a clone of data after it ran in a clone of the cluster, where every voter took a new incarnation
+// and a leader wrote batchCount batches. With one batch, the directory knows of no further commit. With none, it has only
+// reported to the others' fences, and has no epoch of its own. An empty data gives the directory of another cluster.
+func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int) *vfs.Memory {
+	c := v.cluster
+	c.hasInterruptedClone = c.hasInterruptedClone || batchCount == 0
+	return v.rewriteDirectory(data, func(image raft.DiskImage) raft.DiskWrite {
+		state, last := image.State, image.Committed
+		if len(image.Tail) > 0 {
+			last = image.Tail[len(image.Tail)-1].LogPosition()
 		}
-	}
-	write := raft.DiskWrite{Sequence: 1, State: &state}
-	for commitIndex := image.Committed.Index; len(write.Batches) < batchCount; commitIndex = last.Index {
-		batch := event.BuildBatch(last, state.Term, commitIndex, last.Timestamp+1, nil)
-		write.Batches, last = append(write.Batches, batch), batch.LogPosition()
-	}
-	c.checker.requireSuccess(store.Apply([]raft.DiskWrite{write}))
-	c.checker.requireSuccess(store.Close())
-	return forked
+		if !state.IsEstablished {
+			state.ClusterID = event.NewClusterID([16]byte(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.random.Uint64()), 0)), event.LogPosition{})
+		}
+		increment := uint64(1)
+		if state.IsEstablished = true; batchCount > 0 {
+			state.HasLostData, state.IsSuperseded, increment = false, false, max(1, c.cloneNumberIncrement)
+			state.Term += drawElement[event.Term](c.random, 1, 5)
+			state.Epochs.Current = cloneEpoch
+		}
+		for id, cloned := range c.voters {
+			stored := &state.Vector[id]
+			*stored = raft.Incarnation{Number: stored.Number + increment, Nonce: raft.Nonce(c.random.Uint64() | 1), Address: cmp.Or(stored.Address, cloned.address)}
+		}
+		write := raft.DiskWrite{State: &state}
+		for commitIndex := image.Committed.Index; len(write.Batches) < batchCount; commitIndex = last.Index {
+			batch := event.BuildBatch(last, state.Term, commitIndex, last.Timestamp+1, nil)
+			write.Batches, last = append(write.Batches, batch), batch.LogPosition()
+		}
+		return write
+	})
 }
 
 // misplaceDirectory sets this voter's directory aside, and gives it another.
 func (v *voter) misplaceDirectory(other *vfs.Memory) {
 	v.kill()
 	v.cluster.tracef("%s gets a forked or foreign directory", v.name)
-	v.cluster.hasMisplacedDirectory = true
 	original := v.disk.data
 	v.replaceDisk(other)
 	v.disk.setAside = original
-	for id := range v.cluster.voters {
-		v.cluster.hasHadLostDisk[id] = true
-	}
 }
 
 // restoreOwnDirectory undoes misplaceDirectory, unless the voter has recovered on the other directory.
@@ -113,7 +132,19 @@ func (f *faultInjector) moveVolumes() {
 		if target := f.drawVoter(); !target.hasLostDisk() && !target.isContested() && len(f.checker.log) > 0 {
 			target.moveVolume(isReturning)
 			f.scheduleUndo(target.start)
+			f.scheduleUndo(f.assignSlots)
 		}
+	}
+}
+
+// copyFiles gives a voter a file-level copy of its directory or of an image.
+func (f *faultInjector) copyFiles() {
+	target := f.drawVoter()
+	if f.mayLoseDisk(target) && !target.hasLostDisk() && len(f.checker.log) > 0 {
+		target.kill()
+		f.tracef("%s gets a file-level copy", target.name)
+		target.replaceDisk(target.buildFileCopy(drawElement(f.random, append(target.disk.images, target.disk.data)...)))
+		f.scheduleUndo(target.start)
 	}
 }
 
@@ -124,14 +155,12 @@ func (f *faultInjector) misplaceDirectory() {
 	}
 	target.kill()
 	source := drawElement(f.random, vfs.NewMemory(), target.disk.data, drawElement(f.random, append(target.disk.images, target.disk.data)...))
-	f.copyNumberIncrement = drawElement[uint64](f.random, 1, 1<<16)
-	var absentVoters []*voter
-	for range drawElement(f.random, 0, f.getMajority()-1) {
-		if absent := drawElement(f.random, f.voters...); absent != target {
-			absentVoters = append(absentVoters, absent)
-		}
+	f.cloneNumberIncrement = drawElement[uint64](f.random, 1, 1<<32)
+	batchCount := drawElement(f.random, 1, 1, 3, 50)
+	if source == target.disk.data && target.disk.state.Epochs.Current != 0 && f.drawChance(0.2) {
+		batchCount = 0
 	}
-	target.misplaceDirectory(target.buildForkedDirectory(source, drawElement(f.random, 1, 1, 3, 50), absentVoters...))
+	target.misplaceDirectory(target.buildForkedDirectory(source, batchCount))
 	f.scheduleUnlessStopped(0, target.start)
 	f.scheduleUndo(func() {
 		target.restoreOwnDirectory()
@@ -148,7 +177,7 @@ func (f *faultInjector) misplaceDirectoryAfterPowerCut() {
 	}
 }
 
-// duplicateVoter starts a second machine under a voter's name, with an empty disk or a copy, and sometimes with
+// duplicateVoter starts a second machine for a voter's slot, with an empty disk, a clone or a copy, and sometimes with
 // the same DNS name. The first stays as it is: running, cut off, or about to restart. One of them is removed later.
 func (f *faultInjector) duplicateVoter() {
 	f.duplicateTarget(f.drawVoter())
@@ -165,8 +194,12 @@ func (f *faultInjector) duplicateTarget(target *voter) {
 	if len(target.disk.images) > 0 && f.drawChance(0.3) {
 		duplicate.disk.data = drawElement(f.random, target.disk.images...).Clone()
 		duplicate.disk.data.Crash(f.random)
+		if f.drawChance(0.5) {
+			duplicate.disk.data = duplicate.buildFileCopy(duplicate.disk.data)
+		}
 	}
 	f.scheduleUndo(duplicate.start)
+	f.scheduleUndo(f.assignSlots)
 	if f.drawChance(0.5) {
 		removeOne := drawElement(f.random, duplicate.removeRival, duplicate.undoReplacement)
 		f.scheduleUnlessStopped(f.drawDuration(0, faultDuration/2), func() {

@@ -27,6 +27,8 @@ type Result struct {
 	ElectionCount       int
 	StepCount           uint64
 	ForwardedBatchCount int
+	// AssignmentCount counts the assignments that took a slot from its owner.
+	AssignmentCount int
 }
 
 // RunSeed simulates one cluster under faults, heals it, and requires progress. It returns the
@@ -35,8 +37,10 @@ func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	c := newCluster(random, drawSettings(random), trace)
 	if seed%4 == 0 {
-		c.featureLevel = wire.FeatureLevel2
+		c.initialFeatureLevel, c.upgradeIndex = drawElement(random, wire.FeatureLevel2, wire.FeatureLevel3, wire.FeatureLevel3), 0
+		c.upgradeAt = c.now.Add(c.drawDuration(0, 2*faultDuration))
 	}
+	c.skipsDialCheck = c.drawChance(0.25)
 	err := c.runChecked(func() {
 		c.network.networkConditions = c.drawNetworkConditions()
 		c.startAll()
@@ -50,7 +54,10 @@ func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 		c.healFaults()
 		c.requireProgress()
 	})
-	return Result{Commit: c.checker.getCommit(), ElectionCount: len(c.checker.leaders), StepCount: c.stepCount, ForwardedBatchCount: c.forwardedBatchCount}, err
+	return Result{
+		Commit: c.checker.getCommit(), ElectionCount: len(c.checker.leaders), StepCount: c.stepCount, ForwardedBatchCount: c.forwardedBatchCount,
+		AssignmentCount: c.checker.assignments.replacementCount,
+	}, err
 }
 
 // runChecked converts a violated check, or a panic of the production code, to an error.

@@ -57,6 +57,6 @@ func (s *script) deliverMessages(filter *messageFilter) {
 	s.expectTrue(len(filter.collected) > 0, "the filter matched a message")
 	filter.stopCollecting()
 	for _, sent := range filter.collected {
-		sent.receiver.executeAction(func() { sent.receiver.receiveMessage(sent.sender, sent.Message) })
+		sent.receiver.executeAction(func() { sent.receiver.receiveMessage(sent) })
 	}
 }

@@ -41,6 +41,7 @@ func runScript(t *testing.T, schedule func(*script)) {
 		s.startAll()
 		s.electLeader(s.a)
 		s.commitAppend("initial")
+		s.waitUntil("every slot has a record", func() bool { return len(s.checker.listAssignments(s.checker.getCommit().Index)) == s.voterCount })
 		s.waitForConvergence()
 		schedule(s)
 	})
@@ -59,7 +60,7 @@ func runScriptFromEmptyDisks(t *testing.T, schedule func(*script)) {
 			s.allowAllCandidates()
 			if err := c.runChecked(func() {
 				schedule(s)
-				c.interceptMessage, c.interceptRequest = nil, nil
+				c.interceptMessage, c.interceptRequest, c.interceptAssignment = nil, nil, nil
 				c.healFaults()
 				c.requireProgress()
 				s.verifyStorage()

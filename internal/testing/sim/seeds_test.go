@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,35 +40,32 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 	if *isSafetyOnly {
 		maxFailureCount = 1
 	}
-	var startedCount, failureCount, expectedFailureCount, eventCount, electionCount, stepCount, forwardedBatchCount atomic.Uint64
+	var startedCount, failureCount, eventCount, electionCount, stepCount, forwardedBatchCount, assignmentCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxFailureCount; number = startedCount.Add(1) {
 				seed := lowestSeed + number - 1
 				result, err := RunSeed(seed, nil)
-				if isExpectedFailure(err) && expectedFailureCount.Add(1) <= 2+*seedCount/20_000 {
-					t.Logf("expected failure of -first-seed %d -seeds 1: %v", seed, err)
-				} else if err != nil && (!*isSafetyOnly || safetyViolationPattern.MatchString(err.Error())) {
+				if err != nil && (!*isSafetyOnly || safetyViolationPattern.MatchString(err.Error())) {
 					failureCount.Add(1)
 					t.Errorf("-first-seed %d -seeds 1: %v", seed, err)
 				}
 				eventCount.Add(uint64(result.Commit.EndOffset))
 				electionCount.Add(uint64(result.ElectionCount))
+				assignmentCount.Add(uint64(result.AssignmentCount))
 				stepCount.Add(result.StepCount)
 				forwardedBatchCount.Add(uint64(result.ForwardedBatchCount))
 			}
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds: %d steps, %d elections, %d committed events, %d forwarded batches", *seedCount, stepCount.Load(), electionCount.Load(), eventCount.Load(), forwardedBatchCount.Load())
-	if !t.Failed() && (eventCount.Load() < 50**seedCount || electionCount.Load() < 2**seedCount || *seedCount >= 100 && forwardedBatchCount.Load() < *seedCount) {
-		t.Error("the runs commit too few events, hold too few elections or forward too few batches to test anything")
+	t.Logf("%d seeds: %d steps, %d elections, %d committed events, %d forwarded batches, %d assignments",
+		*seedCount, stepCount.Load(), electionCount.Load(), eventCount.Load(), forwardedBatchCount.Load(), assignmentCount.Load())
+	if !t.Failed() && (eventCount.Load() < 50**seedCount || electionCount.Load() < 2**seedCount ||
+		*seedCount >= 100 && (forwardedBatchCount.Load() < *seedCount || 2*assignmentCount.Load() < *seedCount)) {
+		t.Error("the runs commit too few events, hold too few elections, forward too few batches or assign too few slots to test anything")
 	}
-}
-
-func isExpectedFailure(err error) bool {
-	return err != nil && (strings.Contains(err.Error(), refutedSupersessionBug) || strings.Contains(err.Error(), refutedCopyIncarnationsBug))
 }
 
 func TestEqualSeedsGiveEqualRuns(t *testing.T) {

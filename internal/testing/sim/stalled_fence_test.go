@@ -13,7 +13,7 @@ func TestStalledDiskDoesNotDelayARecoveryBesideThreeHealthyVoters(t *testing.T) 
 		s.holdMatching(func(sent envelope) bool {
 			isDelayed := sent.sender == s.d && sent.Kind == raft.KindIncarnationQueryReply
 			if isDelayed {
-				sent.receiver.schedule(100*time.Millisecond, func() { sent.receiver.receiveMessage(sent.sender, sent.Message) })
+				sent.receiver.schedule(100*time.Millisecond, func() { sent.receiver.receiveMessage(sent) })
 			}
 			return isDelayed
 		})

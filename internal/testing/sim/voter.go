@@ -22,23 +22,27 @@ type voter struct {
 	id      raft.VoterID
 	address string
 	disk    disk
-	// rival is the other machine with this one's name, or nil. Only the configured machine has one.
+	// rival is the other machine of this one's slot, or nil. Only the configured machine has one.
 	rival *voter
-	// attestations pass to the next start, which continues the same process after a checkpoint.
-	attestations raft.Attestations
+	// prefersRival selects the machine that this one reaches if two have one address.
+	prefersRival bool
+	// isAttested passes to the next start, which continues the same process after a checkpoint.
+	isAttested bool
 
 	// The fields below belong to the running process.
 	node *node.Consensus
 	// replica and summary are those of node.
-	replica *raft.Replica
-	summary raft.Summary
-	nonce   raft.Nonce
-	reads   []pendingRead
-	view    *feedplan.View
-	intake  *intake
-	state   stateReplica
+	replica  *raft.Replica
+	summary  raft.Summary
+	nonce    raft.Nonce
+	reads    []pendingRead
+	view     *feedplan.View
+	intake   *intake
+	state    stateReplica
+	assigner assigner
 
-	logClock *logclock.Clock
+	directoryID service.DirectoryID
+	logClock    *logclock.Clock
 	// uplink is nil unless the voter has clients of its own.
 	uplink *uplink
 
@@ -60,11 +64,12 @@ func (c *cluster) addVoter(id raft.VoterID) *voter {
 func (v *voter) startVoter() {
 	c := v.cluster
 	image := v.openStore()
+	v.directoryID = c.loadDirectoryID(v.disk.data)
 	v.node = node.NewConsensus(raft.Config{
 		Self: v.id, VoterCount: c.voterCount, Address: v.address, Limits: c.raftLimits,
-		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Attestations: v.attestations,
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), IsAttested: v.isAttested, DirectoryID: v.directoryID,
 	}, c.listVoterNames(), v.getTime(), image)
-	v.attestations = raft.Attestations{}
+	v.isAttested, v.assigner = false, assigner{}
 	v.replica, v.summary, v.reads = v.node.Replica, v.node.Summary, nil
 	v.leaderProbe, v.monitorTimer = nil, v.newTimer(v.tickMonitor)
 	v.view = feedplan.NewView(image.Committed, c.tailBytes)
@@ -87,15 +92,19 @@ func (v *voter) startVoter() {
 // applyReplicaInput gives the node an input and performs its effects.
 func (v *voter) applyReplicaInput(input func(now clock.Instant)) { v.stepForPeer(nil, input) }
 
-func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
+// stepForPeer sends the replies on the connection of request.
+func (v *voter) stepForPeer(request *envelope, input func(now clock.Instant)) {
 	c := v.cluster
 	input(v.getTime())
 	effects := v.node.TakeEffects(v.getTime())
 	for _, message := range effects.Messages {
-		v.sendMessage(v.selectRoute(message.To), &message)
+		v.sendToAddress(v.getPeerAddress(message.To), &message)
+	}
+	for _, message := range effects.Invitations {
+		v.sendToAddress(message.Address, &message)
 	}
 	for _, message := range effects.Replies {
-		v.sendMessage(sender, &message)
+		v.sendMessage(envelope{Message: &message, receiver: request.sender, receiverAddress: request.senderAddress, isReceiverDialer: !request.isReceiverDialer})
 	}
 	for _, probe := range effects.Probes {
 		v.sendProbe(probe)
@@ -133,29 +142,37 @@ func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 // envelope is a message between two machines.
 type envelope struct {
 	*raft.Message
-	sender, receiver *voter
+	sender, receiver               *voter
+	senderAddress, receiverAddress string
+	// isReceiverDialer is true on a connection that the receiver has dialed.
+	isReceiverDialer bool
 }
 
 // codecRatio is the share of messages that pass through the wire format, which is slow.
 const codecRatio = 0.05
 
-func (v *voter) sendMessage(to *voter, message *raft.Message) {
-	c := v.cluster
+func (v *voter) sendToAddress(address string, message *raft.Message) {
+	v.sendMessage(envelope{Message: message, receiver: v.resolveAddress(message.To, address), receiverAddress: address})
+}
+
+func (v *voter) sendMessage(sent envelope) {
+	c, message, to := v.cluster, sent.Message, sent.receiver
+	sent.sender, sent.senderAddress = v, v.address
 	if message.From == v.id {
 		v.nonce = message.Nonce
 	} else {
 		c.forwardedBatchCount += len(message.Batches)
 	}
 	c.checker.observeMessage(v, message)
-	if c.interceptMessage != nil && c.interceptMessage(envelope{Message: message, sender: v, receiver: to}) {
+	if to.address != sent.receiverAddress || c.interceptMessage != nil && c.interceptMessage(sent) {
 		return
 	}
 	if c.drawChance(codecRatio) {
 		var encoder wire.Encoder
-		message.Encode(&encoder)
-		decoded, err := raft.DecodeMessage(append(encoder.Buffer, slices.Concat(message.Batches...)...))
+		message.Encode(&encoder, wire.CurrentVersion)
+		decoded, err := raft.DecodeMessage(append(encoder.Buffer, slices.Concat(message.Batches...)...), wire.CurrentVersion)
 		c.checker.requireSuccess(err)
-		message = &decoded
+		sent.Message = &decoded
 	}
 	// On a real connection, a reading precedes the first message.
 	wallTime := v.readWallClock()
@@ -165,17 +182,27 @@ func (v *voter) sendMessage(to *voter, message *raft.Message) {
 	}
 	c.network.send(path, feedplan.CountBytes(message.Batches), func() {
 		to.logClock.ObserveReading(to.getTime(), int(v.id), wallTime)
-		to.receiveMessage(v, message)
+		to.receiveMessage(sent)
 	})
 }
 
-func (v *voter) receiveMessage(sender *voter, message *raft.Message) {
-	if v.node.IsFromLeader(message) {
+func (v *voter) receiveMessage(sent envelope) {
+	if v.address != sent.receiverAddress || areDiverged(v, sent.sender) {
+		return
+	}
+	if !v.passesDialCheck(sent) {
+		v.stepForPeer(&sent, func(now clock.Instant) { v.node.StepUndialed(now, sent.Message) })
+		return
+	}
+	if v.node.IsFromLeader(sent.Message) {
 		v.exitDetectionSteps = 0
 	}
-	if !areDiverged(v, sender) {
-		v.stepForPeer(sender, func(now clock.Instant) { v.node.Step(now, message) })
-	}
+	v.stepForPeer(&sent, func(now clock.Instant) { v.node.Step(now, sent.Message) })
+}
+
+func (v *voter) passesDialCheck(sent envelope) bool {
+	id := sent.sender.id
+	return v.cluster.skipsDialCheck || sent.isReceiverDialer || v.getPeerAddress(id) == sent.senderAddress && v.selectRoute(id) == sent.sender
 }
 
 func (v *voter) isVerified() bool { return v.isRunning && v.summary.Phase == raft.PhaseVerified }

@@ -106,6 +106,11 @@ func (c *Consensus) Step(now clock.Instant, message *raft.Message) {
 	}
 }
 
+// StepUndialed processes a message from a process that no dial of its slot's address has reached.
+func (c *Consensus) StepUndialed(now clock.Instant, message *raft.Message) {
+	c.Replica.StepUndialed(now, message)
+}
+
 // TakeEffects returns the effects of the last input, which are valid until the next one.
 func (c *Consensus) TakeEffects(now clock.Instant) *Effects {
 	effects := &c.effects

@@ -1,0 +1,259 @@
+package sim
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// runClone cuts the power, runs schedule on block-level clones of all disks, and puts the originals back.
+// It returns the clones. schedule must commit nothing, because the checker has one log.
+func (s *script) runClone(schedule func()) (clones []*vfs.Memory) {
+	applyToEach((*voter).cutPower, s.voters...)
+	fenced, leaders, votes, filters := s.checker.fenced, maps.Clone(s.checker.leaders), maps.Clone(s.checker.votes), s.filters
+	var originals []*vfs.Memory
+	for _, v := range s.voters {
+		originals, v.disk.data = append(originals, v.disk.data), v.disk.data.Clone()
+	}
+	s.holdMessages(raft.KindAppend, anyVoter, anyVoter)
+	schedule()
+	applyToEach((*voter).cutPower, s.voters...)
+	s.runFor(settleDelay)
+	for id, v := range s.voters {
+		clones, v.disk.data = append(clones, v.disk.data), originals[id]
+	}
+	s.checker.fenced, s.checker.leaders, s.checker.votes, s.filters = fenced, leaders, votes, filters
+	return clones
+}
+
+// runDrill returns clones in which E has led a late term, and D has its first batch too.
+// The original then commits an event, and its incarnations overtake the clone's. All voters end without power.
+func (s *script) runDrill(prepare func()) []*vfs.Memory {
+	clones := s.runClone(func() {
+		s.allowCandidates()
+		prepare()
+		s.startAll()
+		s.waitForVerification(s.voters...)
+		for range 5 {
+			s.e.restartProcess()
+			s.allowCandidates(s.e)
+			s.waitUntil("E leads the clone", s.e.isLeading)
+		}
+		s.filters = nil
+		s.holdMessages(raft.KindAppend, s.e, s.a, s.b, s.c)
+		s.runFor(5 * settleDelay)
+	})
+	s.allowCandidates()
+	s.startAll()
+	s.waitForVerification(s.voters...)
+	s.electLeader(s.a)
+	s.allowCandidates()
+	s.commitAppend("after-the-drill")
+	for range 3 {
+		applyToEach((*voter).rebootHost, s.voters...)
+		s.waitForVerification(s.voters...)
+	}
+	applyToEach((*voter).cutPower, s.voters...)
+	s.allowAllCandidates()
+	return clones
+}
+
+// ignoreCommitPositions hides the contradiction between the logs, so that only the epoch protects the original.
+func (s *script) ignoreCommitPositions() {
+	s.holdMatching(func(sent envelope) bool {
+		if sent.receiver.disk.setAside != nil {
+			sent.Commit = sent.receiver.summary.Commit
+		}
+		return false
+	})
+}
+
+func TestDirectoryOfACloneIsDeniedAfterAPowerCut(t *testing.T) {
+	for name, prepare := range map[string]func(*script, []*vfs.Memory){
+		"alone":                   func(*script, []*vfs.Memory) {},
+		"beside another of those": func(s *script, clones []*vfs.Memory) { s.d.misplaceDirectory(clones[s.d.id]) },
+		"beside an empty one":     func(s *script, _ []*vfs.Memory) { s.d.wipeDisk() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				clones := s.runDrill(func() {})
+				s.e.misplaceDirectory(clones[s.e.id])
+				prepare(s, clones)
+				s.ignoreCommitPositions()
+				s.startAll()
+				s.expectNoElection()
+				s.expectWaitReason(s.e, raft.WaitReasonClonedDirectory)
+				s.expectTrue(s.a.getWaitReason() == raft.WaitReasonUnprovenDisk, "A waits for the missing voters")
+				s.attestAsRequested(s.voters...)
+				s.commitAppend("next")
+			})
+		})
+	}
+}
+
+func TestAttestationDoesNotConfirmTheEpochOfAClone(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.e.misplaceDirectory(s.runDrill(func() {})[s.e.id])
+		s.ignoreCommitPositions()
+		s.startAll()
+		s.e.replica.AttestIntact()
+		s.expectNoElection()
+	})
+}
+
+// In the clone, E recovers after the cold start of the others, and so starts no epoch itself.
+func TestVoterThatJoinsACloneLaterHasItsEpoch(t *testing.T) {
+	runScript(t, func(s *script) {
+		clones := s.runDrill(func() {
+			replies := s.holdMessages(raft.KindIncarnationQueryReply, anyVoter, s.e)
+			s.startAll()
+			s.waitForVerification(s.a, s.b, s.c, s.d)
+			s.e.rebootHost()
+			replies.stopCollecting()
+		})
+		s.e.misplaceDirectory(clones[s.e.id])
+		s.ignoreCommitPositions()
+		s.startAll()
+		s.expectNoElection()
+		s.expectWaitReason(s.e, raft.WaitReasonClonedDirectory)
+	})
+}
+
+// C and D each have a clone's directory for a while, but never both at once.
+func TestWitnessesMustRunAtOneMoment(t *testing.T) {
+	runScript(t, func(s *script) {
+		clones := s.runDrill(func() {})
+		s.ignoreCommitPositions()
+		s.e.misplaceDirectory(clones[s.e.id])
+		s.e.start()
+		var replies []*messageFilter
+		for _, witness := range []*voter{s.c, s.d} {
+			witness.misplaceDirectory(clones[witness.id])
+			replies = append(replies, s.copyMessages(raft.KindEpochReply, witness))
+			witness.start()
+			s.runFor(10 * settleDelay)
+			witness.restoreOwnDirectory()
+		}
+		s.runFor(settleDelay)
+		// A later process of E receives the same replies.
+		for range 2 {
+			for _, filter := range replies {
+				s.deliverMessages(filter)
+			}
+			s.startAll()
+			s.expectNoElection()
+			applyToEach((*voter).cutPower, s.voters...)
+			s.e.start()
+			s.runFor(settleDelay)
+		}
+	})
+}
+
+func TestIntactVotersHaveWitnessesAfterTwoLosses(t *testing.T) {
+	runScript(t, func(s *script) {
+		applyToEach((*voter).saveDiskImage, s.voters...)
+		for round := range 4 {
+			applyToEach((*voter).cutPower, s.voters...)
+			s.voters[round].rollBackDisk()
+			s.voters[round+1].wipeDisk()
+			s.startAll()
+			s.waitForVerification(s.voters...)
+			s.waitForConvergence()
+		}
+	})
+}
+
+func TestLastCopiesAreNotTakenForClonesBesideThreeEmptyDisks(t *testing.T) {
+	runScript(t, func(s *script) {
+		applyToEach((*voter).rebootHost, s.voters...)
+		s.waitForVerification(s.voters...)
+		applyToEach((*voter).cutPower, s.voters...)
+		for _, v := range []*voter{s.c, s.d, s.e} {
+			v.misplaceDirectory(vfs.NewMemory())
+		}
+		s.startAll()
+		s.expectNoElection()
+		s.expectWaitReason(s.a, raft.WaitReasonLostMajority)
+	})
+}
+
+func TestImageWithAnEvictedEpochRecoversBesideVerifiedVoters(t *testing.T) {
+	runScript(t, func(s *script) {
+		for count := range 30 {
+			applyToEach((*voter).rebootHost, s.voters...)
+			if s.waitForVerification(s.voters...); count == 0 {
+				s.e.saveDiskImage()
+			}
+		}
+		s.commitAppend("after-the-image")
+		s.e.rebootFromImage()
+		s.waitForVerification(s.e)
+		s.expectTrue(s.e.summary.Generation == 1, "E has recovered as a learner")
+	})
+}
+
+// D and E miss an election, and C is rolled back across it.
+func TestVotersThatAreAheadOfMostPeersResumeAfterAPowerCut(t *testing.T) {
+	runScript(t, func(s *script) {
+		applyToEach((*voter).rebootHost, s.voters...)
+		s.waitForVerification(s.voters...)
+		s.c.saveDiskImage()
+		s.c.rebootHost()
+		s.waitForVerification(s.c)
+		applyToEach((*voter).kill, s.d, s.e)
+		applyToEach((*voter).restartProcess, s.a, s.b, s.c)
+		s.electLeader(s.b)
+		s.commitAppend("on-a-b-c")
+		applyToEach((*voter).cutPower, s.voters...)
+		s.c.rollBackDisk()
+		s.startAll()
+		s.commitAppend("next")
+	})
+}
+
+// B has reported to a fence when C gets a clone's directory. C is rolled back afterwards.
+func TestVoterStoresNoIncarnationOfAClone(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.saveDiskImage()
+		s.e.cutPower()
+		s.partitionVoters(s.a)
+		s.proposeAppend(s.a, "uncommitted")
+		s.runFor(settleDelay)
+		s.a.cutPower()
+		s.electLeader(s.b)
+		s.commitAppend("in-term-2")
+
+		applyToEach((*voter).cutPower, s.voters...)
+		s.network.healCuts()
+		replies := s.holdMessages(raft.KindFenceReply, anyVoter, anyVoter)
+		s.startAll()
+		s.runFor(10 * settleDelay)
+		s.c.kill()
+		s.cloneNumberIncrement = 1 << 32
+		s.c.misplaceDirectory(s.c.buildForkedDirectory(s.c.disk.data, 1))
+		s.c.start()
+		s.runFor(observationPeriod)
+		s.expectTrue(s.b.disk.state.Vector[s.e.id].GetGeneration() == 0, "B has no incarnation of the clone")
+
+		applyToEach((*voter).cutPower, s.voters...)
+		s.c.rollBackDisk()
+		replies.stopCollecting()
+		s.startAll()
+		s.commitAppend("next")
+	})
+}
+
+// The directory has only reported in the clone, so it has a true epoch, and incarnations that make every voter look rolled back.
+func TestAttestationResumesBesideACloneWhoseColdStartWasInterrupted(t *testing.T) {
+	runScript(t, func(s *script) {
+		applyToEach((*voter).cutPower, s.voters...)
+		s.e.misplaceDirectory(s.e.buildForkedDirectory(s.e.disk.data, 0))
+		s.startAll()
+		s.expectNoElection()
+		s.expectWaitReason(s.a, raft.WaitReasonSupersededDisk)
+		s.attestAsRequested(s.a, s.b, s.c, s.d)
+		s.commitAppend("next")
+	})
+}
