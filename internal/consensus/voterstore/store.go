@@ -1,6 +1,7 @@
 // Package voterstore is a voter's disk: it executes raft.DiskWrite and produces raft.DiskImage.
 //
 //	DATA/state-1, DATA/state-2   two copies of raft.HardState and of the voter's identity
+//	DATA/directory-id            see Config.IdentifyDirectory
 //	DATA/log/                    the segments of a segment.Log
 //	DATA/synced                  the end of the log when it was last idle
 //	DATA/checkpoint/             the files of a CheckpointCopy
@@ -110,6 +111,11 @@ func (s *Store) loadImage() (raft.DiskImage, error) {
 	if err := s.marker.load(s.isMarkerStale); err != nil {
 		return raft.DiskImage{}, err
 	}
+	if identify := s.config.IdentifyDirectory; identify != nil {
+		if err := identify(s.state.current.hardState.Epochs.Current != 0, s.recordCopiedDirectory); err != nil {
+			return raft.DiskImage{}, err
+		}
+	}
 	if s.origin, err = loadOrigin(s.config.FS, s.config.DataDirectory, &s.state.current); err != nil {
 		return raft.DiskImage{}, err
 	}
@@ -160,23 +166,26 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 		// can acknowledge that data without another write, so the marker must cover it now.
 		err = s.marker.write(s.describeDisk())
 	}
-	if err == nil && freshness == raft.FreshnessProven && s.isIncarnationUnverified() {
-		// Every release writes a marker only while it is verified.
-		err = s.writeState(&s.state.current.hardState, false, true)
-	}
 	if err == nil && freshness != raft.FreshnessLost {
 		// No record states that the batches of an interrupted write are durable, and this process can acknowledge them without another write.
 		_ = s.RecordSyncedIndex() // The driver repeats the write, and reports its error.
 	}
 	return raft.DiskImage{
 		State: s.state.current.hardState, Committed: recovery.Committed, Tail: recovery.Tail, Freshness: freshness, RestoredFrom: s.origin.source,
-		IsIncarnationUnverified: s.isIncarnationUnverified(),
 	}, err
 }
 
-func (s *Store) isIncarnationUnverified() bool {
-	record := &s.state.current
-	return record.hardState.IsEstablished && record.verifiedIdentity != s.hashIdentity(&record.hardState)
+// recordCopiedDirectory durably makes a file-level copy a learner with a known loss. It must precede the write of a new directory ID.
+func (s *Store) recordCopiedDirectory() error {
+	record := s.state.current
+	if record.hardState.ClusterID.IsZero() {
+		return nil
+	}
+	record.hardState.DisownSlot(raft.VoterID(s.voterIndex))
+	if err := s.state.write(record); err != nil {
+		return err
+	}
+	return s.marker.remove()
 }
 
 // Log returns the stored batches. Callers only read from it.

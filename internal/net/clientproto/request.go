@@ -26,6 +26,7 @@ import (
 //	KindAttest  attestation bytes
 //	KindClusterCommand  service.ClusterCommand, JSON bytes
 //	KindTransfer  successor bytes
+//	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
 //	KindWriteCursor  see encodeCursorWrite
 //	KindCreateTopic, KindGetTopic  name bytes | partition count uvarint
@@ -54,6 +55,8 @@ type Request struct {
 	// Topic is set for KindCreateTopic, and with only Name for KindGetTopic.
 	Topic     *service.Topic
 	Successor string
+	// Assignment is set for KindAssignVoter.
+	Assignment *service.AssignRequest
 	// ClusterCommand is set for KindClusterCommand.
 	ClusterCommand *service.ClusterCommand
 }
@@ -85,6 +88,8 @@ func (r *Request) Encode(buffer []byte) []byte {
 		if r.ExpectedOffset != nil {
 			encoder.PutUvarint(uint64(*r.ExpectedOffset) + 1)
 		}
+	case KindAssignVoter:
+		encodeAssignRequest(&encoder, r.Assignment)
 	case KindTransfer:
 		encoder.PutString(r.Successor)
 	case KindClusterCommand:
@@ -124,17 +129,17 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	case KindFind:
 		request.RequestID, request.ExpectedOffset = decoder.ReadString(), decodeExpectedOffset(decoder)
 		err = event.ValidateRequestID("request ID", request.RequestID)
+	case KindAssignVoter:
+		request.Assignment = decodeAssignRequest(decoder)
 	case KindTransfer:
 		request.Successor = decoder.ReadString()
 	case KindClusterCommand:
 		request.ClusterCommand = decodeClusterCommand(decoder)
 	case KindAttest:
 		request.Attestation = service.Attestation(decoder.ReadString())
-		switch request.Attestation {
-		case service.AttestNotRestored, service.AttestTakeover, service.AttestNotCopied, service.AttestNotReplaced:
-		default:
-			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q, %q, %q or %q",
-				request.Attestation, service.AttestNotRestored, service.AttestTakeover, service.AttestNotCopied, service.AttestNotReplaced)
+		if request.Attestation != service.AttestNotRestored {
+			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q. To replace a voter, use `quorlog voters assign`",
+				request.Attestation, service.AttestNotRestored)
 		}
 	case KindTicket, KindListTopics, KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
 	default:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"net"
+	"net/netip"
 	"syscall"
 	"time"
 
@@ -63,6 +64,11 @@ func (c *Conn) Version() wire.Version { return c.version }
 
 // Context is cancelled when the connection is closed locally or a write fails.
 func (c *Conn) Context() context.Context { return c.ctx }
+
+// GetRemoteIP returns the IP address of the other side.
+func (c *Conn) GetRemoteIP() netip.Addr {
+	return c.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+}
 
 // SyscallConn gives access to socket options such as TCP_INFO.
 func (c *Conn) SyscallConn() syscall.RawConn { return c.raw }

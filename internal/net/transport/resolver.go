@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -16,8 +17,8 @@ import (
 type Resolver struct {
 	// System performs the lookups. It is immutable, and nil means net.DefaultResolver.
 	System *net.Resolver
-	// FallbackIPs is immutable. It has addresses from an earlier process, for a host whose first lookup fails.
-	FallbackIPs map[string][]netip.Addr
+	// StoredIPs is immutable. It has addresses from an earlier process, which serve until a lookup succeeds.
+	StoredIPs map[string][]netip.Addr
 
 	mutex sync.Mutex
 	hosts map[string]*hostRecord
@@ -25,7 +26,7 @@ type Resolver struct {
 
 // hostRecord is guarded by Resolver.mutex.
 type hostRecord struct {
-	// ips is empty until a lookup succeeds, or fails for a host in FallbackIPs. It is replaced, and never modified.
+	// ips is empty until a lookup succeeds, except for a host in StoredIPs. It is replaced, and never modified.
 	ips []netip.Addr
 	// err and endTime describe the last lookup that ended.
 	err     error
@@ -58,6 +59,16 @@ func (r *Resolver) IsResolved(address string) bool {
 	}
 	ips, _ := r.getResult(host)
 	return len(ips) > 0
+}
+
+// HasMoved reports whether the host name of the host:port address is known to have other addresses than ip. It never blocks.
+func (r *Resolver) HasMoved(address string, ip netip.Addr) bool {
+	host := getHostName(address)
+	if host == "" {
+		return false
+	}
+	ips, _ := r.GetIPs(host)
+	return len(ips) > 0 && !slices.Contains(ips, ip.Unmap())
 }
 
 // WaitUntilResolved lets a caller that makes only one attempt keep the first lookup out of its dial timeout.
@@ -111,7 +122,7 @@ func (r *Resolver) getResult(host string) ([]netip.Addr, error) {
 	if record := r.hosts[host]; record != nil {
 		return record.ips, record.err
 	}
-	return nil, nil
+	return r.StoredIPs[host], nil
 }
 
 func (r *Resolver) findRecordLocked(host string) *hostRecord {
@@ -122,7 +133,7 @@ func (r *Resolver) findRecordLocked(host string) *hostRecord {
 		if len(r.hosts) >= maxHostCount {
 			r.evictRecordLocked()
 		}
-		r.hosts[host] = &hostRecord{}
+		r.hosts[host] = &hostRecord{ips: r.StoredIPs[host]}
 	}
 	return r.hosts[host]
 }
@@ -154,8 +165,6 @@ func (r *Resolver) startLookupLocked(host string, record *hostRecord) {
 		defer r.mutex.Unlock()
 		if len(ips) > 0 {
 			record.ips = ips
-		} else if len(record.ips) == 0 {
-			record.ips = r.FallbackIPs[host]
 		}
 		close(record.lookupDone)
 		record.err, record.endTime, record.lookupDone = err, time.Now(), nil

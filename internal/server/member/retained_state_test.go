@@ -5,53 +5,37 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
-	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/net/transport/dnstest"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-func TestStoredAddressesServeOnlyTheSameBootAndDirectoryWithoutDNS(t *testing.T) {
-	const peerHost, storedIP, currentIP = "peer.quorlog.test", "127.0.0.2", "127.0.0.3"
-	bootID, err := voterstore.ReadBootID()
-	if err != nil {
+func TestStoredAddressServesUntilALookupSucceeds(t *testing.T) {
+	const peerHost = "peer.quorlog.test"
+	storedIPs, currentIPs := []netip.Addr{netip.MustParseAddr("127.0.0.2")}, []netip.Addr{netip.MustParseAddr("127.0.0.3")}
+	var nameServer dnstest.Server
+	nameServer.SetRecord(peerHost, currentIPs[0].String())
+	nameServer.SetFault(true, 0)
+	config := Config{Role: service.RoleVoter, DataDirectory: t.TempDir(), SystemResolver: nameServer.NewResolver(), Logger: slog.New(slog.DiscardHandler)}
+	payload, err := json.Marshal(resolvedAddresses{Hosts: map[string][]netip.Addr{peerHost: storedIPs}})
+	if err = errors.Join(err, vfs.WriteChecksummedFile(vfs.OS, config.getResolvedAddressesPath(), payload)); err != nil {
 		t.Fatal(err)
 	}
-	for name, test := range map[string]struct {
-		bootID, dataDirectory, expectedIP string
-		isDNSFailing                      bool
-		age                               time.Duration
-	}{
-		"outage":                             {bootID: bootID, dataDirectory: "/data", isDNSFailing: true, expectedIP: storedIP},
-		"outage after a long stop":           {bootID: bootID, dataDirectory: "/data", isDNSFailing: true, age: 2 * maxStoredAddressAge},
-		"outage after a backward clock step": {bootID: bootID, dataDirectory: "/data", isDNSFailing: true, age: -time.Hour},
-		"changed record":                     {bootID: bootID, dataDirectory: "/data", expectedIP: currentIP},
-		"outage in another boot":             {bootID: "other", dataDirectory: "/data", isDNSFailing: true},
-		"outage with another data directory": {bootID: bootID, dataDirectory: "/original", isDNSFailing: true},
-	} {
-		var nameServer dnstest.Server
-		nameServer.SetRecord(peerHost, currentIP)
-		nameServer.SetFault(test.isDNSFailing, 0)
-		config := Config{
-			Role: service.RoleVoter, Name: "voter", DataDirectory: "/data", RuntimeDirectory: t.TempDir(),
-			SystemResolver: nameServer.NewResolver(), Logger: slog.New(slog.DiscardHandler),
+	resolver := config.getRetainedState().resolver
+	if ips, _ := resolver.GetIPs(peerHost); !slices.Equal(ips, storedIPs) {
+		t.Fatalf("before any lookup the addresses are %v, expected %v", ips, storedIPs)
+	}
+	nameServer.SetFault(false, 0)
+	for deadline := time.Now().Add(time.Minute); !resolver.HasMoved(peerHost+":1", storedIPs[0]); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the stored address outlasts a successful lookup")
 		}
-		payload, err := json.Marshal(resolvedAddresses{
-			BootID: test.bootID, DataDirectory: test.dataDirectory, Hosts: map[string][]netip.Addr{peerHost: {netip.MustParseAddr(storedIP)}},
-		})
-		if err = errors.Join(err, config.writeResolvedAddresses(payload), os.Chtimes(config.getResolvedAddressesPath(), time.Time{}, time.Now().Add(-test.age))); err != nil {
-			t.Fatal(err)
-		}
-		resolver, actualIP := config.getRetainedState().resolver, ""
-		if resolver.WaitUntilResolved(t.Context(), peerHost+":1") == nil {
-			ips, _ := resolver.GetIPs(peerHost)
-			actualIP = ips[0].String()
-		}
-		if actualIP != test.expectedIP {
-			t.Errorf("%s: the peer's IP address is %q, expected %q", name, actualIP, test.expectedIP)
-		}
+	}
+	if ips, _ := resolver.GetIPs(peerHost); !slices.Equal(ips, currentIPs) {
+		t.Errorf("after a lookup the addresses are %v, expected %v", ips, currentIPs)
 	}
 }

@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/archive"
@@ -55,11 +56,11 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus, imag
 	// Voters that advertise other addresses than --voters has may be a copy's with the original's --advertise, unless a marker covers the change of --voters.
 	var getPeerAddress func(name string) string
 	if addresses[host.Config.Name] == host.Config.AdvertiseAddress || image.Freshness == raft.FreshnessProven && startTerm == image.State.Term {
-		getPeerAddress = c.getFirstPeerAddress
+		getPeerAddress = func(name string) string { return c.listAssignments()[slices.Index(c.mesh.initialNames, name)].Address }
 	}
 	objects, err := objectstore.Open(options.Config)
 	t.archiver = archive.NewArchiver(archive.Config{
-		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Scheduler: host.Scheduler, Logger: c.logger,
+		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.mesh.initialNames, VoterAddresses: addresses, Scheduler: host.Scheduler, Logger: c.logger,
 		IsAccepted: c.isVerified, StartTerm: startTerm, GetPeerAddress: getPeerAddress,
 	})
 	return t, err

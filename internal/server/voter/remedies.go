@@ -2,6 +2,7 @@ package voter
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -31,12 +32,6 @@ const contradictionText = "this voter's log conflicts with events that these vot
 	"a copy of the cluster or an image, so an attestation would be false and can lose acknowledged events. Restart the voter that has such a directory " +
 	"with its own or an empty one. Empty a directory only if you know that it is such a copy"
 
-const interruptedRecoveryText = "this voter's last recovery did not complete, or an earlier release used its data directory last, " +
-	"which below feature level 3 can hide a replacement that acknowledged events"
-
-const noReplacementText = "only if you know that no other data directory has run under this voter's name since this one last served, " +
-	"run `quorlog recover --attest-not-replaced NAME`, while most voters run"
-
 const incompleteRestoreText = "If a voter has an incomplete copy of the result of `quorlog restore`, stop it, " +
 	"empty its data and runtime directories, and copy the result again"
 
@@ -58,46 +53,27 @@ var remedies = map[raft.WaitReason]remedy{
 		text:            "this voter's disk lost data, and too few intact voters are reachable to restore it; start MISSING",
 		noneMissingText: "this voter's disk lost data; " + allAnswerText,
 	},
-	raft.WaitReasonPossibleReplacement: {
-		text: "another voter last knew this voter's name at another address, so a replacement with an earlier release " +
-			"may have acknowledged events that this disk lacks; start MISSING",
-		noneMissingText: "another voter last knew this voter's name at another address; " + allAnswerText,
-	},
-	raft.WaitReasonInterruptedRecovery: {
-		text:            interruptedRecoveryText + "; start MISSING, or repair their disks; " + noReplacementText,
-		noneMissingText: interruptedRecoveryText + "; " + allAnswerText + "; " + noReplacementText,
-		attestation:     service.AttestNotReplaced,
-	},
 	raft.WaitReasonUnansweredFence: {
 		text:        unansweredFenceText + ", or attest with `quorlog recover` that no voter's disk was restored from an image",
 		attestation: service.AttestNotRestored,
 	},
 	raft.WaitReasonUnansweredFenceAfterLoss: {text: unansweredFenceText},
-	raft.WaitReasonTakeover: {
-		text: "another data directory has run under this voter's name, and may hold the last copy of acknowledged events; start that machine " +
-			"or the missing voters, remove any directory that comes from a copy of the cluster, or attest with `quorlog recover` that the other is permanently lost",
-		attestation: service.AttestTakeover,
-	},
-	raft.WaitReasonUnprovenOrigin: {
-		text: "this voter's log is ahead of the others', and they cannot confirm that its data directory is not from a copy of the cluster; " +
-			"if it is, put this voter's own directory back, because a takeover would replace the cluster's events with the copy's; " +
-			"only if you know that it is not, run `quorlog recover --attest-not-copied NAME`, which includes a takeover: " +
-			"it also attests that no other directory has run under this name, or that the other is permanently lost",
-		attestation: service.AttestNotCopied,
-	},
-	raft.WaitReasonCopiedDirectory: {text: "this voter's data directory comes from a copy of the cluster: most voters never ran with it, and its log would replace " +
-		"events that they hold; restart this voter with its own directory or an empty one. If instead most voters have lost their disks, run `quorlog restore`"},
 	raft.WaitReasonLostMajority: {text: "a majority of the voters lost their disks, so acknowledged events may be missing and the cluster has stopped; " +
 		"put the original data directory of one of them back and restart it, or else run `quorlog restore` on the directories that survive"},
+	raft.WaitReasonSupersededDisk: {
+		text: "a majority of the voters have disks that look lost or rolled back, this one included, and the cluster has stopped; put the original " +
+			"data directories back, or attest with `quorlog recover` that no voter's disk was restored from an image, or else run `quorlog restore`",
+		attestation: service.AttestNotRestored,
+	},
+	raft.WaitReasonOldRelease: {
+		text:            "after a reboot this voter cannot prove that its disk is current, and a log of v0.1.0 or v0.2.0 allows no attestation; start MISSING",
+		noneMissingText: "after a reboot this voter cannot prove that its disk is current; " + allAnswerText,
+	},
+	raft.WaitReasonAssignment: {text: "this voter has a new data directory, and waits for the leader to assign it its slot; " +
+		"if that lasts, stop any other process at this address, and follow the other voters' warnings"},
+	raft.WaitReasonClonedDirectory: {text: "this voter's data directory has run in a clone of the cluster, which most voters never knew; " +
+		"restart this voter with its own directory or an empty one. If instead most voters have lost their disks, run `quorlog restore`"},
 	raft.WaitReasonNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},
-	raft.WaitReasonRetired: {
-		text:        "another process has taken over this voter's name; stop this one, or stop the other and restart this one, which then recovers",
-		attestation: service.AttestTakeover,
-	},
-	raft.WaitReasonNameInUse: {
-		text:        "another running process has this voter's name; stop this one, or stop the other, after which this one takes over",
-		attestation: service.AttestTakeover,
-	},
 	raft.WaitReasonUnconfirmedLog: {text: "this voter's log ends in batches that the other voters do not have; if that lasts beyond an election, its data " +
 		"directory comes from a copy of the cluster, so restart it with its own directory or an empty one"},
 	raft.WaitReasonForeignDirectory: {text: "this data directory is the result of a `quorlog restore` from which the running cluster did not start; " +
@@ -111,10 +87,10 @@ const divergenceRetention = dialTimeout + 2*maxDialInterval
 func (c *consensus) findRemedyLocked(waitReason raft.WaitReason) (found remedy, exists bool) {
 	var peerNames []string
 	contradictingIDs := c.replica.ListContradictingPeers()
-	for id, name := range c.names {
+	for id, name := range c.listAssignments().ListNames() {
 		// The replica receives no message from a peer whose handshake has shown the contradiction.
 		route := &c.mesh.peers[id][laneControl]
-		isDiverged := errors.Is(route.mismatch, errDiverged) && !errors.Is(route.mismatch, errHistoryUnknown)
+		isDiverged := errors.Is(route.mismatch, errDiverged)
 		if slices.Contains(contradictingIDs, raft.VoterID(id)) || isDiverged && time.Since(route.mismatchAt) < divergenceRetention {
 			peerNames = append(peerNames, name)
 		}
@@ -130,7 +106,7 @@ func (c *consensus) describeWaitLocked(remedy remedy, absentIDs []raft.VoterID) 
 	var names []string
 	for _, id := range absentIDs {
 		if remedy.noneMissingText == "" || !c.replica.IsHeard(id) {
-			names = append(names, c.names[id])
+			names = append(names, c.getName(id))
 		}
 	}
 	if len(names) == 0 && remedy.noneMissingText != "" {
@@ -139,21 +115,62 @@ func (c *consensus) describeWaitLocked(remedy remedy, absentIDs []raft.VoterID) 
 	return strings.ReplaceAll(remedy.text, "MISSING", strings.Join(names, ", "))
 }
 
+// addWaitReasonLocked explains why this voter is not part of a working cluster.
+func (c *consensus) addWaitReasonLocked(status *service.Status) {
+	waitReason, missing := c.replica.FindWaitReason()
+	if warning := c.describeMissingSlotLocked(waitReason); warning != "" {
+		status.Warnings = append(status.Warnings, warning)
+		return
+	}
+	var absentIDs []raft.VoterID
+	for _, id := range missing {
+		if status.WaitingFor = append(status.WaitingFor, c.getName(id)); c.mesh.peers[id][laneControl].mismatch == nil {
+			absentIDs = append(absentIDs, id)
+		}
+	}
+	// A voter with a mismatch is running already, and has its own warning below.
+	if remedy, exists := c.findRemedyLocked(waitReason); exists && (len(absentIDs) > 0 || len(missing) == 0) {
+		status.AcceptedAttestation = remedy.attestation
+		status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, absentIDs))
+	}
+	for id := range raft.VoterID(c.voterCount) {
+		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch != nil {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("%s is not part of this cluster (%v); check its flags and data directory", c.getName(id), mismatch))
+		}
+	}
+}
+
+// describeMissingSlotLocked returns "" unless this process needs `quorlog voters assign`.
+func (c *consensus) describeMissingSlotLocked(waitReason raft.WaitReason) string {
+	own, slot := c.mesh.getOwnEndpoint(), c.listAssignments()[c.self]
+	command := "`quorlog voters assign " + slot.Name + " --address " + own.Address
+	if slot.Name != own.Name {
+		command += " --name " + own.Name
+	}
+	switch {
+	case waitReason == raft.WaitReasonUnassignedAddress:
+		return fmt.Sprintf("this process is a learner, because the voter %s is at %s. To move that voter here, run %s`. If this is its former process, stop it. "+
+			"If all voters are copies or have new addresses, run `quorlog cluster fork`", slot.Name, slot.Address, command)
+	case c.mesh.isRenamedLocked() && !c.node.Summary.IsInert:
+		return fmt.Sprintf("this process has the slot of the voter %s. Correct --name, or to rename that voter, run %s`", slot.Name, command)
+	}
+	if err := c.mesh.findUnlistedErrorLocked(); err != nil {
+		return fmt.Sprintf("%v. Correct --name and --voters, or to replace the voter NAME, run `quorlog voters assign NAME --address %s --name %s`",
+			err, own.Address, own.Name)
+	}
+	return ""
+}
+
 // Attest implements service.Recoverer.
 func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 	c := r.consensus
 	c.applyInput(func(clock.Instant) {
 		waitReason, _ := c.replica.FindWaitReason()
-		switch remedy, _ := c.findRemedyLocked(waitReason); {
-		case attestation == "" || attestation != remedy.attestation:
-			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.names[c.self], attestation)
+		if remedy, _ := c.findRemedyLocked(waitReason); attestation == "" || attestation != remedy.attestation {
+			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.getName(c.self), attestation)
 			return
-		case attestation == service.AttestNotRestored:
-			c.replica.AttestIntact()
-		default:
-			// The replica applies it to waitReason, whose question the request has named.
-			c.replica.AttestTakeover()
 		}
+		c.replica.AttestIntact()
 		c.logger.Warn("an operator attested", "attestation", attestation)
 	})
 	return err

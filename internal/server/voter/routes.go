@@ -1,0 +1,174 @@
+package voter
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+)
+
+// A voter accepts a process for a slot only after a dial of the slot's address has reached that process. A second process with
+// the slot's name, a copy of the cluster at other addresses, and whatever runs at a stale IP address therefore count for nothing.
+
+func (m *mesh) getOwnEndpoint() service.Endpoint {
+	return service.Endpoint{Name: m.host.Config.Name, Address: m.host.Config.AdvertiseAddress}
+}
+
+// isFormingLocked reports whether the slots have no addresses, because the cluster does not exist or this directory has not joined it.
+func (m *mesh) isFormingLocked() bool { return m.consensus.replica.IsBootstrapping() }
+
+// getSlotAddressLocked returns "" while the slot's address is unknown.
+func (m *mesh) getSlotAddressLocked(slot raft.VoterID) string {
+	if m.isFormingLocked() {
+		return ""
+	}
+	return m.consensus.replica.GetAddress(slot)
+}
+
+// listAddressesLocked returns where to dial slot. Without its address, those are the one that peers have stated and that in --voters.
+func (m *mesh) listAddressesLocked(slot raft.VoterID) []string {
+	if address := m.getSlotAddressLocked(slot); address != "" {
+		return []string{address}
+	}
+	addresses := m.listSeedAddresses(slot)
+	if stated := m.table.slots[slot].Address; m.isEmpty && stated != "" && !slices.Contains(addresses, stated) {
+		return slices.Insert(addresses, 0, stated)
+	}
+	return addresses
+}
+
+// getAssignedNameLocked returns "" unless this voter has the record of the slot's current generation.
+func (m *mesh) getAssignedNameLocked(slot raft.VoterID) string {
+	record := &m.table.slots[slot]
+	if record.Version == 0 || m.isFormingLocked() || record.Generation != uint32(m.consensus.replica.GetSlotState(slot).Generation) {
+		return ""
+	}
+	return record.Name
+}
+
+// isRenamedLocked reports whether this process has another name than its slot.
+func (m *mesh) isRenamedLocked() bool { return m.findOtherNameLocked() != "" }
+
+// findOtherNameLocked returns the name of this process's slot if that differs from --name, and otherwise "".
+func (m *mesh) findOtherNameLocked() string {
+	if name := m.getAssignedNameLocked(m.self); name != m.host.Config.Name {
+		return name
+	}
+	return ""
+}
+
+// isSlotProcessLocked reports whether peer has the address and name of slot, as far as this voter knows them.
+func (m *mesh) isSlotProcessLocked(slot raft.VoterID, peer *peerProcess) bool {
+	address := m.getSlotAddressLocked(slot)
+	if peer.slot != slot || address != peer.Address && (address != "" || !slices.Contains(m.listAddressesLocked(slot), peer.dialedAddress)) {
+		return false
+	}
+	name := m.getAssignedNameLocked(slot)
+	return name == "" || name == peer.Name
+}
+
+// isAcceptedLocked reports whether the messages of peer count for its slot. A process of wire.Version3 states no nonce,
+// so its name must suffice.
+func (m *mesh) isAcceptedLocked(peer *peerProcess) bool {
+	if peer.slot == raft.NoVoter || peer.slot == m.self {
+		return false
+	}
+	reached := &m.reached[peer.slot]
+	return peer.nonce == 0 || peer.nonce == reached.nonce && m.isSlotProcessLocked(peer.slot, reached)
+}
+
+// refreshRoutesLocked follows each tick. It ends the outbound connections to processes that have lost their slots.
+func (m *mesh) refreshRoutesLocked() {
+	m.publishAssignmentsLocked()
+	m.updateGossipLocked()
+	for slot := range raft.VoterID(m.consensus.voterCount) {
+		for lane := range laneCount {
+			route := &m.peers[slot][lane]
+			if route.outbound != nil && (route.process.nonce != m.reached[slot].nonce || !m.isSlotProcessLocked(slot, route.process)) {
+				route.outbound.Abort()
+				route.outbound, route.inbound = nil, nil
+			}
+		}
+	}
+	for slot := range raft.VoterID(m.consensus.voterCount) {
+		if route := &m.peers[slot][laneControl]; route.outbound != nil && m.mayBeStaleLocked(slot, route) {
+			route.outbound.Abort()
+		}
+	}
+}
+
+// updateGossipLocked keeps a process without a slot from claiming a voter's name in gossip. An empty one first waits for a cluster's answer.
+func (m *mesh) updateGossipLocked() {
+	hasMetCluster := !m.table.clusterID.IsZero() || m.findUnlistedErrorLocked() != nil
+	isUndecided := m.isEmpty && m.isFormingLocked() && (hasMetCluster || time.Since(m.startTime) < gossipJoinDelay)
+	if isUndecided || m.consensus.replica.GetSummary().IsInert {
+		m.host.LeaveGossip()
+	} else {
+		m.host.RejoinGossip()
+	}
+}
+
+// findUnlistedErrorLocked returns nil unless this empty process has reached a cluster that has other names than --voters.
+func (m *mesh) findUnlistedErrorLocked() error {
+	for slot := range m.peers {
+		if err := m.peers[slot][laneControl].mismatch; err != nil && m.isFormingLocked() && errors.Is(err, errUnlisted) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *mesh) isUnlisted() bool {
+	m.consensus.mutex.Lock()
+	defer m.consensus.mutex.Unlock()
+	return m.findUnlistedErrorLocked() != nil
+}
+
+// mayBeStaleLocked reports whether a new dial may reach a better process for slot than route has. The kernel of a hung process
+// keeps its connections after its host name has moved, and a stored IP address may lead to a clone, which never dials this voter.
+func (m *mesh) mayBeStaleLocked(slot raft.VoterID, route *peerLane) bool {
+	if time.Since(route.attachedAt) < raft.PauseTimeout {
+		return false
+	}
+	isMutual, hasRival := false, false
+	for _, peer := range m.inboundPeers {
+		if peer.slot == slot && peer.Address == route.process.Address {
+			isMutual, hasRival = isMutual || peer.nonce == route.process.nonce, hasRival || peer.nonce != route.process.nonce
+		}
+	}
+	return hasRival && !m.consensus.replica.IsHeard(slot) ||
+		!isMutual && m.host.Dialer.Resolver.HasMoved(route.process.dialedAddress, route.outbound.GetRemoteIP())
+}
+
+// findVoterProcess implements member.Config.FindVoterProcess. A voter forwards its clients' requests only to a process that accepts
+// it in turn. One that has stale IP addresses could otherwise reach the leader of a clone, which dials another process for this slot.
+func (m *mesh) findVoterProcess(name string) (nonce uint64, isFound bool) {
+	m.consensus.mutex.Lock()
+	defer m.consensus.mutex.Unlock()
+	if name == m.host.Config.Name {
+		return m.nonce, !m.consensus.node.Summary.IsInert
+	}
+	for _, peer := range m.inboundPeers {
+		if peer.Name == name && m.isAcceptedLocked(peer) && m.peers[peer.slot][laneControl].outbound != nil {
+			return peer.nonce, true
+		}
+	}
+	return 0, false
+}
+
+// listLearnersLocked returns the connected processes that need `quorlog voters assign` to become voters.
+func (m *mesh) listLearnersLocked() (learners []service.Endpoint) {
+	if m.isFormingLocked() || m.consensus.node.Summary.IsInert {
+		return nil
+	}
+	voters := m.consensus.listAssignments().ListEndpoints()
+	for _, peer := range m.inboundPeers {
+		if !slices.Contains(voters, peer.Endpoint) {
+			learners = append(learners, peer.Endpoint)
+		}
+	}
+	slices.SortFunc(learners, service.Endpoint.Compare)
+	return slices.Compact(learners)
+}
