@@ -38,9 +38,7 @@ func (s *serverSet) dialWithTimeout(ctx context.Context, address string, synTime
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
-	opened := startSession(s.ctx, address, conn, s.silenceTimeout)
-	opened.dialServer = s.dialServer
-	return opened, nil
+	return startSession(s.ctx, address, conn, s.silenceTimeout), nil
 }
 
 // openDataSession connects to a member of the pinned cluster, and learns of other members.
@@ -64,15 +62,12 @@ func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferr
 	} else if err != nil {
 		return fmt.Errorf("%w: discovery through %s: %w", ErrUnreachable, opened.address, err)
 	}
-	opened.role, opened.voters = discovery.Role, discovery.Voters
+	opened.role = discovery.Role
 	opened.updateLiveness(func(l *liveness) {
 		if l.recordRoundTrip(time.Since(startTime)); preferredRole == service.RoleGateway {
 			l.pingDelays = appendPingDelays
 		}
 	})
-	if err := s.checkVoters(opened.address, discovery.Voters); err != nil {
-		return err
-	}
 	opened.isLeaderless = discovery.Origin == nil
 	s.recordDiscovery(opened.address, discovery, opened.isLeaderless)
 	if discovery.Origin != nil {

@@ -14,8 +14,6 @@ import (
 type acknowledgedAppend struct {
 	requestID string
 	offset    Offset
-	// isDuplicate is true if the append may have been stored long before its receipt.
-	isDuplicate bool
 }
 
 // verifier fails if the server behind current must not get the caller's request.
@@ -23,12 +21,14 @@ type verifier func(ctx context.Context, current *session) error
 
 // verifyLeader checks, once for each session, that the server's leader has this client's history.
 // It precedes the first request that the leader answers. The leader's name and address are no
-// evidence, because a copy of the cluster may have the same, and a server may name no leader.
+// evidence, because voters that all returned from images have the same, and a server may name no leader.
 func (v *view) verifyLeader(ctx context.Context, current *session) error {
 	if current.isLeaderVerified.Load() {
 		return nil
 	}
-	lastAppend := v.getLastAppend()
+	v.mutex.Lock()
+	lastAppend := v.lastAppend
+	v.mutex.Unlock()
 	// The lookup is first, because it waits for an election and fails without a quorum as an append does.
 	if err := lastAppend.verifyOffset(ctx, current); err != nil {
 		return err
@@ -36,11 +36,10 @@ func (v *view) verifyLeader(ctx context.Context, current *session) error {
 	if err := v.verifyHistory(ctx, current); err != nil {
 		return err
 	}
-	current.appendCheck.recordSuccess(lastAppend)
 	current.isLeaderVerified.Store(true)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.leader, v.voters = cmp.Or(current.leader, v.leader), current.voters
+	v.leader = cmp.Or(current.leader, v.leader)
 	return nil
 }
 
@@ -72,7 +71,7 @@ func (a acknowledgedAppend) verifyOffset(ctx context.Context, current *session) 
 }
 
 func (a acknowledgedAppend) newMismatchError(current *session) error {
-	return fmt.Errorf("%w: %s does not have the append %q that was acknowledged at offset %d; check whether it is in a copy of the cluster",
+	return fmt.Errorf("%w: %s does not have the append %q that was acknowledged at offset %d; check whether its voters were restored from images",
 		ErrHistoryMismatch, current.address, a.requestID, a.offset)
 }
 

@@ -159,9 +159,9 @@ func (c *Client) readPageWithObserver(ctx context.Context, request ReadRequest, 
 	}
 	verify := func(ctx context.Context, current *session) error {
 		if request.Consistency == ConsistencyFollower || request.Consistency == ConsistencyDefault && current.role == service.RoleFollower {
-			return c.view.verifyFollowerRead(ctx, current)
+			return c.view.verifyHistory(ctx, current)
 		}
-		return c.view.verifyLeaderQuery(ctx, current)
+		return c.view.verifyLeader(ctx, current)
 	}
 	attempt := func() error {
 		err := c.attemptQuery(ctx, verify, read)
@@ -176,7 +176,7 @@ func (c *Client) readPageWithObserver(ctx context.Context, request ReadRequest, 
 
 // runLeaderQuery retries query on sessions whose leader is verified.
 func (c *Client) runLeaderQuery(ctx context.Context, query func(*session) error) error {
-	return c.runAttempts(ctx, c.queryRetries, func() error { return c.attemptQuery(ctx, c.view.verifyLeaderQuery, query) })
+	return c.runAttempts(ctx, c.queryRetries, func() error { return c.attemptQuery(ctx, c.view.verifyLeader, query) })
 }
 
 func (c *Client) attemptQuery(ctx context.Context, verify verifier, query func(*session) error) error {

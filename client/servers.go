@@ -85,7 +85,6 @@ type serverSet struct {
 	configuredCount int
 	hasConnected    bool
 	// voters is from the last server that passed checkVoters.
-	voters           service.VoterSet
 	refusals         refusalSeries
 	overloadMoveTime time.Time
 	// silentAddress is that of the last server that was replaced, at silenceTime.

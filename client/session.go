@@ -39,23 +39,16 @@ type session struct {
 	address  string
 	conn     *transport.Conn
 	openTime time.Time
-	// dialServer is that of the serverSet which opened the session.
-	dialServer func(ctx context.Context, address string) (*session, error)
 	// role is empty unless this is a data session.
 	role Role
 	// leader is the one that the server followed at openTime. It is zero if the server named none.
 	leader service.Endpoint
 	// isLeaderless is true if the server followed no leader at openTime.
 	isLeaderless bool
-	// voters has the addresses that the server stated at openTime.
-	voters service.VoterSet
 	// moveDelay is how long after openTime ErrNoQuorum does not retire the session.
 	moveDelay time.Duration
-	// isHistoryVerified, verifiedEndOffset and appendCheck belong to the goroutine that borrowed the session from the pool.
+	// isHistoryVerified belongs to the goroutine that borrowed the session from the pool.
 	isHistoryVerified bool
-	// verifiedEndOffset is the end of the batch that verifyHistory compared, or 0.
-	verifiedEndOffset Offset
-	appendCheck       appendCheck
 	// isLeaderVerified is set by verifyLeader. Until then the session carries no append or lookup.
 	isLeaderVerified atomic.Bool
 

@@ -111,7 +111,7 @@ func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func
 	for c.getStopReason(ctx) == nil {
 		leaderlessHandshakeCount := c.servers.leaderlessHandshakeCount.Load()
 		connectCtx, cancel := context.WithDeadline(ctx, t.deadline)
-		err := c.attemptQuery(connectCtx, c.view.verifyFollowerRead, func(current *session) error {
+		err := c.attemptQuery(connectCtx, c.view.verifyHistory, func(current *session) error {
 			if err := c.checkPosition(connectCtx, current, storedOffset); err != nil {
 				return err
 			}
@@ -194,9 +194,6 @@ func (t *tail) deliverPage(current *session, received tailPage) error {
 	}
 	if received.From != t.request.From {
 		return fmt.Errorf("the server sent a page that starts at offset %d, expected %d", received.From, t.request.From)
-	}
-	if err := t.client.view.checkTailPage(current, received.Page); err != nil {
-		return err
 	}
 	if err := t.client.view.observePage(received.Page); err != nil {
 		return err

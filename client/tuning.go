@@ -142,11 +142,8 @@ const (
 	// tailPageTimeout is how long a responsive server may take to send the next page. It exceeds the
 	// 5 s after which a server that is partitioned from the leader says so.
 	tailPageTimeout = 2 * service.DefaultTimeout
-	// historyReadTimeout is how long a server may try to obtain the batch for a check of its history, before
-	// the client tries a check that needs no archive.
+	// historyReadTimeout is how long a server first tries to obtain the batch for a check of its history, so that an outage of its archive shows early.
 	historyReadTimeout = time.Second
-	// The delay between attempts to compare a batch that the archive did not supply doubles within these bounds.
-	minHistoryRecheckDelay, maxHistoryRecheckDelay = time.Second, 16 * time.Second
 	// minTransferBytes exceeds the replies to the pings during one read, so more received bytes are part of its page.
 	minTransferBytes = 32 << 10
 	// readAheadPageCount bounds the pages of a tail that wait for the consumer.

@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // view is how much of the log a client has seen. No field moves backward.
@@ -21,15 +22,8 @@ type view struct {
 	// logPosition is the highest batch with events that was read. Its checksum covers all earlier batches.
 	logPosition event.LogPosition
 	lastAppend  acknowledgedAppend
-	// logPositionAppend is the last append of log position's batch, or of an earlier one if log position came from a filtered page that did not name it.
-	logPositionAppend logPositionAppend
-	// uncomparedLogPositions are those for which verifyUnreadableLogPosition stood in, and which no server has shown since.
-	uncomparedLogPositions []event.LogPosition
-	// refutedLogPosition is zero, or one of them that an accepted server turned out to lack. Each new session must show it.
-	refutedLogPosition event.LogPosition
-	// leader and voters are those of the last server that verifyLeader accepted.
+	// leader is that of the last server that verifyLeader accepted.
 	leader service.Endpoint
-	voters service.VoterSet
 }
 
 func (v *view) getPosition() (endOffset Offset, logPosition event.LogPosition) {
@@ -42,7 +36,7 @@ func (v *view) observeReceipt(requestID string, receipt Receipt) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if receipt.Count > 0 && receipt.Offset >= v.lastAppend.offset {
-		v.lastAppend = acknowledgedAppend{requestID: requestID, offset: receipt.Offset, isDuplicate: receipt.Duplicate}
+		v.lastAppend = acknowledgedAppend{requestID: requestID, offset: receipt.Offset}
 	}
 	v.endOffset = max(v.endOffset, receipt.Offset+Offset(receipt.Count))
 }
@@ -51,21 +45,16 @@ func (v *view) observeReceipt(requestID string, receipt Receipt) {
 func (v *view) observePage(page service.Page) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	var logPositionBatch event.Batch
-	defer func() { v.logPositionAppend.observeBatch(logPositionBatch) }()
 	for _, batch := range page.Batches {
 		if batch.Index() == v.logPosition.Index && batch.LogPosition() != v.logPosition || batch.Index() == v.logPosition.Index+1 && !batch.Follows(v.logPosition) {
 			return newHistoryError(v.logPosition)
 		}
 		if batch.Index() > v.logPosition.Index && batch.EventCount() > 0 {
-			v.logPosition, logPositionBatch = batch.LogPosition(), batch
+			v.logPosition = batch.LogPosition()
 		}
 	}
 	if page.Selection != nil && page.Selection.LogPosition.Index > v.logPosition.Index {
 		v.logPosition = page.Selection.LogPosition
-	}
-	if page.Selection != nil && page.Selection.LogPosition == v.logPosition {
-		v.logPositionAppend.observeAppend(page.Selection.LogPositionAppend, v.logPosition.EndOffset)
 	}
 	// An empty page's NextOffset repeats the request's From, which may lie beyond the log.
 	if page.NextOffset > page.From {
@@ -83,26 +72,16 @@ func (v *view) verifyHistory(ctx context.Context, current *session) error {
 	if current.isHistoryVerified {
 		return nil
 	}
-	v.mutex.Lock()
-	logPosition, refutedLogPosition, evidence := v.logPosition, v.refutedLogPosition, v.getLogPositionEvidenceLocked()
-	v.mutex.Unlock()
-	if err := compareLogPosition(ctx, current, refutedLogPosition, service.DefaultTimeout); err != nil {
-		return err
-	}
+	_, logPosition := v.getPosition()
 	err := compareLogPosition(ctx, current, logPosition, historyReadTimeout)
 	if errors.Is(err, ErrLagging) && !problem.IsArchiveFailure(err) {
 		err = compareLogPosition(ctx, current, logPosition, service.DefaultTimeout)
 	}
-	if err == nil {
-		current.verifiedEndOffset = logPosition.EndOffset
-	} else if problem.IsArchiveFailure(err) && evidence.requestID != "" {
-		err = v.verifyUnreadableLogPosition(ctx, current, logPosition, evidence)
-	}
-	if err != nil {
+	// If the batch is in an unreadable archive, the equal cluster ID stands for the comparison.
+	if err != nil && !problem.IsArchiveFailure(err) {
 		return err
 	}
 	current.isHistoryVerified = true
-	v.startRechecks(current)
 	return nil
 }
 
@@ -111,7 +90,8 @@ func compareLogPosition(ctx context.Context, current *session, logPosition event
 	if logPosition.EndOffset == 0 {
 		return nil
 	}
-	reply, err := readCommittedEvent(ctx, current, logPosition.EndOffset-1, timeout)
+	request := ReadRequest{From: logPosition.EndOffset - 1, Limit: 1, Consistency: ConsistencyFollower, MinEndOffset: logPosition.EndOffset}
+	reply, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindRead, Read: request, Timeout: timeout})
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -143,14 +142,7 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	defer logOutput.flush()
 	config.Logger = newLogger(logOutput, o.logLevel, logOutput.isJSON)
 	config.Logger.Info("sized for the available resources", "memory_limit", humanize.IBytes(uint64(config.Memory.LimitBytes)), "thread_count", budget.GetThreadLimit())
-	err = runFunctionsByRole[config.Role](command.Context(), config)
-	if errors.Is(err, member.ErrWrongCluster) {
-		// After an exit, a supervisor would restart the member into the other cluster, which may be the wrong one.
-		config.Logger.Error("this member serves nothing until it is restarted; first remove the wrong cluster's addresses from --join, "+
-			"and if this member had joined the wrong cluster, the appends that it has acknowledged are in that one, and its Kafka clients need a restart too", "error", err)
-		<-command.Context().Done()
-	}
-	return err
+	return runFunctionsByRole[config.Role](command.Context(), config)
 }
 
 // buildConfig applies the defaults that depend on other flags, and validates the result.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/client"
@@ -52,21 +51,14 @@ func fetchReport(ctx context.Context, cluster *client.Client, timeout time.Durat
 	if err != nil {
 		return clusterReport{}, err
 	}
-	var hasRejectedVoter atomic.Bool
-	fetchVoters := func() []voterReport {
-		return collectVoters(append(members.listGossipedVoters(), members.voters...), func(voter *voterReport) {
-			statusCtx, cancel := context.WithTimeout(ctx, min(timeout, voterStatusTimeout))
-			defer cancel()
-			if voter.fetchStatus(statusCtx, cluster); voter.Status != nil && members.isInCopy(voter) {
-				voter.Status, voter.Error = nil, fmt.Sprintf("the member at %s has other voters, so it is in a copy of the cluster", voter.Address)
-				hasRejectedVoter.Store(true)
-			}
-		})
-	}
-	voters := fetchVoters()
-	if hasRejectedVoter.Load() && members.addMovedVoters(voters) {
-		voters = fetchVoters()
-	}
+	voters := collectVoters(append(members.listGossipedVoters(), members.voters...), func(voter *voterReport) {
+		statusCtx, cancel := context.WithTimeout(ctx, min(timeout, voterStatusTimeout))
+		defer cancel()
+		voter.fetchStatus(statusCtx, cluster)
+		if voter.Status != nil && voter.ClusterID != "" && members.clusterID != "" && voter.ClusterID != members.clusterID {
+			voter.Status, voter.Error = nil, fmt.Sprintf("the member at %s is in cluster %s, expected %s", voter.Address, voter.ClusterID, members.clusterID)
+		}
+	})
 	return buildReport(members.listed, voters), ctx.Err()
 }
 

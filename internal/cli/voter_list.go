@@ -10,10 +10,12 @@ import (
 
 // clusterMembers is one member's account of its cluster.
 type clusterMembers struct {
-	// listed is from gossip, which may give a voter's name to a copy of the cluster.
+	// listed is from gossip, which may have the address of a voter's earlier machine.
 	listed []service.Member
 	// voters has the addresses that the member itself uses. It is empty if the member's status fails or has none.
-	voters service.VoterSet
+	voters []service.Endpoint
+	// clusterID is empty if the member is in no cluster.
+	clusterID string
 }
 
 // fetchMembers asks any reachable server.
@@ -21,8 +23,8 @@ func fetchMembers(ctx context.Context, cluster *client.Client) (members clusterM
 	if members.listed, err = cluster.ListMembers(ctx, ""); err != nil {
 		return members, err
 	}
-	status, _ := cluster.GetStatus(ctx, "") // An error leaves the voters to gossip, as with a gateway of v0.2.0.
-	members.voters = status.Voters
+	status, _ := cluster.GetStatus(ctx, "") // An error leaves the voters to gossip.
+	members.voters, members.clusterID = status.Voters, status.ClusterID
 	return members, nil
 }
 
@@ -54,26 +56,4 @@ func (m clusterMembers) listVoterAddresses() []string {
 		}
 	}
 	return append(live, dead...)
-}
-
-// addMovedVoters adds the addresses that the accepted voters use, and reports whether any was new.
-// Without a leader, the member has not learned of voters that moved.
-func (m *clusterMembers) addMovedVoters(accepted []voterReport) bool {
-	previousCount := len(m.voters)
-	for _, voter := range accepted {
-		if voter.Status == nil {
-			continue
-		}
-		for _, peer := range voter.Voters {
-			if !slices.Contains(m.voters, peer) {
-				m.voters = append(m.voters, peer)
-			}
-		}
-	}
-	return len(m.voters) > previousCount
-}
-
-// isInCopy reports whether voter, which has answered, is at an address that the member does not use, and has other peers.
-func (m clusterMembers) isInCopy(voter *voterReport) bool {
-	return !slices.Contains(m.voters, service.Endpoint{Name: voter.Name, Address: voter.Address}) && m.voters.Contradicts(voter.Voters)
 }

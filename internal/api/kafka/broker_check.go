@@ -9,13 +9,13 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-// Gossip keeps listing a member that follows a copy of the cluster, and a Kafka client cannot tell
-// the difference. A member therefore asks each broker for its voters before it names that broker.
+// Gossip lists an address for seconds after its process has died, or has restarted in another cluster.
+// A member therefore asks each broker for its state before it names that broker.
 
 // BrokerState is another member's answer to a check.
 type BrokerState struct {
-	// FollowsOtherVoters means that the member is in a copy of this cluster.
-	FollowsOtherVoters bool
+	// IsInOtherCluster means that the member has another cluster ID.
+	IsInOtherCluster bool
 	// HasLeader means that the member has a route to a leader.
 	HasLeader bool
 }
@@ -79,7 +79,7 @@ func (c *topologyCache) runCheck(address string, check *brokerCheck, done chan<-
 	ctx, cancel := context.WithTimeout(context.Background(), brokerCheckTimeout)
 	defer cancel()
 	state, err := c.inspectBroker(ctx, address)
-	isForeign, hasOwnLeader := state.FollowsOtherVoters, c.hasOwnLeader()
+	isForeign, hasOwnLeader := state.IsInOtherCluster, c.hasOwnLeader()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if isRefused := errors.Is(err, syscall.ECONNREFUSED); isRefused != check.isRefused {

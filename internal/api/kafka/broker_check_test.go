@@ -21,7 +21,7 @@ func (twoFollowers) ListMembers() (members []service.Member) {
 
 func (twoFollowers) GetStatus() service.Status { return service.Status{HasQuorum: true} }
 
-func TestMetadataOmitsABrokerWhileItFollowsOtherVoters(t *testing.T) {
+func TestMetadataOmitsABrokerWhileItIsInOtherCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isSilent, isCorrected atomic.Bool
 		c := connection{server: &server{Config: Config{Backend: service.Backend{Inspector: twoFollowers{}}}}}
@@ -31,7 +31,7 @@ func TestMetadataOmitsABrokerWhileItFollowsOtherVoters(t *testing.T) {
 				<-ctx.Done()
 				return BrokerState{}, ctx.Err()
 			}
-			return BrokerState{FollowsOtherVoters: address == "other" && !isCorrected.Load()}, nil
+			return BrokerState{IsInOtherCluster: address == "other" && !isCorrected.Load()}, nil
 		}
 		requireNamed := func(expected bool) {
 			t.Helper()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -31,7 +32,10 @@ func (c *discoveryCache) getSample(inspector service.Inspector) clientproto.Disc
 			}
 		}
 		status := inspector.GetStatus()
-		c.sample = clientproto.Discovery{Role: status.Role, Addresses: addresses, Origin: status.Origin, Voters: status.StatedVoters, FormerVoterAddresses: status.FormerVoterAddresses}
+		c.sample = clientproto.Discovery{Role: status.Role, Addresses: addresses, Origin: status.Origin, Assignments: status.Assignments}
+		if status.FeatureLevel < wire.FeatureLevel4 {
+			c.sample.Voters = status.Voters
+		}
 		if c.expiry = now.Add(discoveryCacheLifetime); status.Origin == nil {
 			c.expiry = now.Add(leaderlessCacheLifetime)
 		}

@@ -2,7 +2,6 @@ package service
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -30,39 +29,9 @@ func DescribeForeignMember(member Endpoint) string {
 		"check whether the data directory of one of them is from another cluster, or from a copy of this one"
 }
 
-// LeaderIdentity tells a cluster from a running copy of it, which has the same ID and names.
+// LeaderIdentity is the leader that a member follows.
 type LeaderIdentity struct {
 	Leader Endpoint `json:"leader"`
 	// Commit is a recent committed log position.
 	Commit event.LogPosition `json:"commit"`
-}
-
-// VoterSet is the addresses that a cluster has stated for its voters, oldest first. Unlike a LeaderIdentity, it outlasts elections and outages.
-type VoterSet []Endpoint
-
-// maxVoterSetLength holds five voters and eleven moves.
-const maxVoterSetLength = 16
-
-// Contradicts reports whether most voters have no address in common, as between a cluster and a running copy. An empty set contradicts none.
-func (s VoterSet) Contradicts(other VoterSet) bool {
-	shared := slices.DeleteFunc(slices.Clone(s), func(voter Endpoint) bool { return !slices.Contains(other, voter) })
-	voterCount := min(s.countNames(), other.countNames())
-	return voterCount > 0 && 2*shared.countNames() <= voterCount
-}
-
-// AddStatement returns the set after current was stated. Earlier addresses remain unless most voters moved at once.
-func (s VoterSet) AddStatement(current VoterSet) VoterSet {
-	if s.Contradicts(current) {
-		return current
-	}
-	merged := append(slices.DeleteFunc(slices.Clone(s), func(voter Endpoint) bool { return slices.Contains(current, voter) }), current...)
-	return merged[max(0, len(merged)-maxVoterSetLength):]
-}
-
-func (s VoterSet) countNames() int {
-	names := map[string]bool{}
-	for _, voter := range s {
-		names[voter.Name] = true
-	}
-	return len(names)
 }

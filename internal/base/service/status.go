@@ -66,13 +66,9 @@ type Status struct {
 	AllowsUnpinnedReads bool `json:"allows_unpinned_reads,omitempty"`
 	// Origin is nil while the member follows no leader. It is sent only in a clientproto.Discovery.
 	Origin *LeaderIdentity `json:"-"`
-	// StatedVoters is sent there too. It is empty until a seed or a leader has stated the addresses, which those of v0.1.0 never do.
-	StatedVoters VoterSet `json:"-"`
-	// FormerVoterAddresses is sent there too. A voter lists the addresses at which the original runs if its cluster is a copy.
-	FormerVoterAddresses []string `json:"-"`
 	// Voters has the voters at the addresses that this member uses. Up to v0.2.0, only voters set it.
 	Voters []Endpoint `json:"voters,omitempty"`
-	// Assignments is set on voters, and indexed by slot.
+	// Assignments is indexed by slot.
 	Assignments VoterAssignments `json:"assignments,omitempty"`
 	// Learners are the voter processes that are connected to this voter, and have no slot's name and address.
 	Learners []Endpoint `json:"learners,omitempty"`

@@ -58,11 +58,6 @@ func (s *Service) exchangeState(ctx context.Context, request swim.Message) {
 func (s *Service) fetchReply(ctx context.Context, request swim.Message) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	if s.config.CheckSeed != nil && slices.Contains(s.config.SeedAddresses, request.Address) {
-		if err := s.config.CheckSeed(ctx, request.Address); err != nil {
-			return nil, err
-		}
-	}
 	conn, err := s.config.Dialer.Dial(ctx, request.Address, transport.ChannelMembership)
 	if err != nil {
 		return nil, err

@@ -29,8 +29,6 @@ type Config struct {
 	KafkaAddress string
 	// SeedAddresses are members to join through. They may be down, and may include this member.
 	SeedAddresses []string
-	// CheckSeed, unless nil, must accept a seed before each state exchange with it.
-	CheckSeed func(ctx context.Context, address string) error
 	// Socket must stay open until Run returns. The caller closes it.
 	Socket *net.UDPConn
 	// Dialer supplies the cluster ID and the credentials too.

@@ -80,8 +80,9 @@ type Discovery struct {
 	Addresses map[service.Role][]string `json:"addresses"`
 	// Origin is nil while the member follows no leader.
 	Origin *service.LeaderIdentity `json:"origin,omitempty"`
-	// Voters is service.Status.StatedVoters.
-	Voters service.VoterSet `json:"voters,omitempty"`
-	// FormerVoterAddresses is service.Status.FormerVoterAddresses.
-	FormerVoterAddresses []string `json:"former_voter_addresses,omitempty"`
+	// Assignments is service.Status.Assignments.
+	Assignments service.VoterAssignments `json:"assignments,omitempty"`
+	// Voters replaces Assignments for members of wire version 3. It is empty from feature level 4 on,
+	// because clients of that version refuse a server if most addresses differ from those that they knew.
+	Voters []service.Endpoint `json:"voters,omitempty"`
 }

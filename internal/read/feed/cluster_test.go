@@ -99,7 +99,6 @@ type testMember struct {
 	isCutOff, isSilent                               atomic.Bool
 	confirmationCount, fetchConnCount, feedConnCount atomic.Int32
 	errorCount                                       lineCounter
-	leaderHash                                       atomic.Uint64
 }
 
 type lineCounter struct{ atomic.Int32 }
@@ -125,12 +124,11 @@ func (c *testCluster) startMember(role service.Role, name string) *testMember {
 	identity := &transport.Identity{Name: name}
 	requireNoError(c.tb, identity.AdoptClusterID(c.clusterID))
 	m := &testMember{Endpoint: service.Endpoint{Name: name, Address: listener.Addr().String()}, role: role, store: &memoryStore{}}
-	m.leaderHash.Store(firstLeaderHash)
 	m.isCutOff.Store(c.startsCutOff)
 	config := Config{
 		Scheduler: new(background.Scheduler),
 		Role:      role, TailBytes: c.tailBytes, Dialer: transport.Dialer{Identity: identity}, Confirmer: testConfirmer{c, m},
-		GetLeadership: c.getLeadership, GetLeaderHash: m.leaderHash.Load, ListEndpoints: c.listEndpoints,
+		GetLeadership: c.getLeadership, ListEndpoints: c.listEndpoints,
 		Logger: slog.New(slog.NewTextHandler(&m.errorCount, &slog.HandlerOptions{Level: slog.LevelError})),
 	}
 	if role == service.RoleVoter {

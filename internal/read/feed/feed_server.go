@@ -80,7 +80,7 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 	if err == nil {
 		err = sendFeedFrame(conn, kindPosition, encodeLogPosition(l.LogPosition()))
 	}
-	var statedLeader leaderHash
+	var statedLeader uint64
 	for err == nil {
 		var memory memoryResult
 		memory, err = l.readMemory(feedplan.NewQuery(feedplan.AtIndex(sentIndex+1), feedFrameBytes))

@@ -66,8 +66,6 @@ type Log struct {
 
 	// childCount counts the feeds that this member sends, without watches.
 	childCount atomic.Int32
-	// lastLeaderHash is the last nonzero result of GetLeaderHash.
-	lastLeaderHash atomic.Uint64
 
 	// confirmSignal wakes Run, and selectSignal wakes followParents.
 	confirmSignal, selectSignal notify.Signal

@@ -13,7 +13,7 @@ import (
 // kindPosition, streams kindBatches, and repeats kindPosition whenever the log becomes idle.
 // kindEvicted ends the stream. The child may send kindWatch instead, and then
 // gets only kindPosition: at once, and at most every feedplan.ReportInterval while the log position advances.
-// A later kindSubscribe converts that watch into a feed. A feed also has kindLeader, before
+// A later kindSubscribe converts that watch into a feed. In wire version 3 a feed also has kindLeader, before
 // the first batches and whenever the parent's leader has changed.
 //
 //	kindSubscribe  the child's log position

@@ -161,9 +161,11 @@ func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, r
 // receiveFeed serves one connection. It returns nil after it has skipped to a log position from which
 // the same source can continue. Unless isVerified, the first frame needs a proof.
 func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subscription feedplan.Subscription, isVerified bool) error {
-	var parentLeader leaderHash
 	for l := s.log; ; isVerified = true {
-		frame, err := receiveFeedFrame(conn, &parentLeader)
+		frame, err := conn.Receive()
+		for err == nil && frame.Kind == kindLeader {
+			frame, err = conn.Receive()
+		}
 		if err != nil {
 			return err
 		}
@@ -173,8 +175,6 @@ func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subs
 		}
 		if !isVerified {
 			err = l.verifyParent(ctx, subscription.Source, logPosition)
-		} else if batches != nil {
-			err = l.verifyParentLeader(ctx, subscription.Source, parentLeader, logPosition)
 		}
 		if err != nil {
 			return err

@@ -155,8 +155,7 @@ func (c *testCluster) startMember(role service.Role, name string, newHandler fun
 	requireNoError(c.t, identity.AdoptClusterID(event.ClusterID{1}))
 	m := &testMember{Endpoint: service.Endpoint{Name: name, Address: listener.Addr().String()}, role: role}
 	m.log = feed.New(feed.Config{
-		GetLeaderHash: func() uint64 { return 1 },
-		Role:          service.RoleVoter, TailBytes: 1 << 30, Dialer: transport.Dialer{Identity: identity}, Confirmer: m, ListEndpoints: c.listEndpoints,
+		Role: service.RoleVoter, TailBytes: 1 << 30, Dialer: transport.Dialer{Identity: identity}, Confirmer: m, ListEndpoints: c.listEndpoints,
 		GetLeadership: func() service.Leadership { return service.Leadership{} }, Scheduler: new(background.Scheduler), Logger: slog.New(slog.DiscardHandler),
 	})
 	m.log.Publish(c.batches)

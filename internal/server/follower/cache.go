@@ -14,7 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/read/feed"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
-	"github.com/quorlog/quorlog/internal/server/member"
 	"github.com/quorlog/quorlog/internal/storage/segment"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -47,20 +46,6 @@ func (s *cacheStore) maintainCache(ctx context.Context, log *feed.Log, identity 
 	}
 	defer s.Close()
 	return s.copyBatches(ctx, log)
-}
-
-// readPosition implements member.Role.ReadCachePosition. A cache that cannot be read counts as empty.
-func (s *cacheStore) readPosition() (position member.CachePosition) {
-	clusterID, err := segment.ReadCacheClusterID(s.fileSystem, s.directory)
-	if err != nil || clusterID.IsZero() {
-		return position
-	}
-	position.ClusterID = clusterID
-	if cache, err := segment.OpenCache(s.fileSystem, s.directory, clusterID, s.maxBytes); err == nil {
-		defer cache.Close()
-		position.LogPosition = cache.LogPosition()
-	}
-	return position
 }
 
 // openVerifiedCache discards a cache from another cluster, or from a copy of this one.

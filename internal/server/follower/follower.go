@@ -44,8 +44,7 @@ func Run(ctx context.Context, config member.Config) error {
 	defer member.StartComponent(log.Run)()
 	role := member.Role{
 		Reader: log, KeyIndex: keyindex.NewClient(log), GetStatus: func() service.Status { return getStatus(host, log) },
-		ReadCachePosition: store.readPosition,
-		Handlers:          transport.Handlers{transport.ChannelFeed: log.ServeFeed, transport.ChannelFetch: log.ServeFetches},
+		Handlers: transport.Handlers{transport.ChannelFeed: log.ServeFeed, transport.ChannelFetch: log.ServeFetches},
 	}
 	if !config.OmitsKeyIndex {
 		defer member.StartComponent(addKeyIndex(&role, host, log).Run)()

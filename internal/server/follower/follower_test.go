@@ -51,9 +51,8 @@ func startCache(t *testing.T, fileSystem vfs.FS, clusterID event.ClusterID, term
 	requireNoError(t, identity.AdoptClusterID(clusterID))
 	store := &cacheStore{fileSystem: fileSystem, directory: "/cache", maxBytes: 1 << 20, logger: discardLogger}
 	log = feed.New(feed.Config{
-		GetLeaderHash: func() uint64 { return 1 },
-		Scheduler:     new(background.Scheduler),
-		Role:          service.RoleFollower, Store: store, TailBytes: 2000, Dialer: transport.Dialer{Identity: identity}, Logger: discardLogger,
+		Scheduler: new(background.Scheduler),
+		Role:      service.RoleFollower, Store: store, TailBytes: 2000, Dialer: transport.Dialer{Identity: identity}, Logger: discardLogger,
 		GetLeadership: func() service.Leadership { return service.Leadership{} },
 		ListEndpoints: func(service.Role) []service.Endpoint { return nil },
 	})
@@ -150,6 +149,7 @@ func TestCacheOfOtherHistoryIsDiscarded(t *testing.T) {
 
 // testLeader confirms its log's log position. Followers send it no other operation.
 type testLeader struct {
+	address string
 	uplink.Leader
 	log *feed.Log
 }
@@ -158,7 +158,9 @@ func (l testLeader) ConfirmCommit(context.Context) (event.LogPosition, error) {
 	return l.log.LogPosition(), nil
 }
 
-func (testLeader) ListVoters() []service.Endpoint { return nil }
+func (l testLeader) ListAssignments() service.VoterAssignments {
+	return service.VoterAssignments{{Name: "voter-1", Address: l.address}}
+}
 
 func findFreeAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -181,7 +183,7 @@ func startLeader(t *testing.T, isFeedDown *atomic.Bool) (log *feed.Log, address 
 	log = host.NewFeed(nil, event.LogPosition{})
 	publishBatches(t, log, 1, 1)
 	server := uplink.NewServer(uplink.ServerConfig{
-		Identity: host.Identity, Leader: testLeader{log: log}, Client: host.Uplink, Logger: discardLogger,
+		Identity: host.Identity, Leader: testLeader{log: log, address: address}, Client: host.Uplink, Logger: discardLogger,
 		GetLeaderSilence: func() time.Duration { return 0 },
 		GetLeadership:    func() service.Leadership { return service.Leadership{Term: 1, Leader: "voter-1", HasQuorum: true} },
 	})

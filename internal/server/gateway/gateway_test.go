@@ -30,7 +30,9 @@ func (l manualLeader) AppendInChain(_ event.Append, _ chain.Position, _ time.Tim
 	l.callbacks <- callback
 }
 
-func (l manualLeader) ListVoters() []service.Endpoint { return []service.Endpoint{l.self} }
+func (l manualLeader) ListAssignments() service.VoterAssignments {
+	return service.VoterAssignments{{Name: l.self.Name, Address: l.self.Address}}
+}
 
 func (manualLeader) ConfirmCommit(context.Context) (event.LogPosition, error) {
 	return event.LogPosition{}, nil

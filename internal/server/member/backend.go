@@ -67,7 +67,6 @@ func (a roleAdapter) GetStatus() service.Status {
 	status := a.host.addVersionStatus(a.host.addSecurityStatus(a.getStatus()))
 	// `quorlog status` asks only voters, so the leader warns for the other members.
 	status.Warnings = append(status.Warnings, a.host.Membership.ListWarnings(status.State == service.StateLeader)...)
-	status.StatedVoters = a.host.Uplink.GetStatedVoters()
 	if status.Role != service.RoleFollower {
 		status.Appends = a.countAppends()
 	}

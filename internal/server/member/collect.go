@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
@@ -41,25 +40,19 @@ func collectDocuments[T any](h *Host, endpoints []service.Endpoint, kind transpo
 	return replies
 }
 
-// peerHandshake is what a connection's handshake told of its peer.
-type peerHandshake struct {
-	transport.Hello
-	version wire.Version
-}
-
 // fetchDocument also returns the handshake of the member at address.
-func (h *Host) fetchDocument(ctx context.Context, address string, kind transport.Kind, document any) (peerHandshake, error) {
+func (h *Host) fetchDocument(ctx context.Context, address string, kind transport.Kind, document any) (transport.Hello, error) {
 	return dialAndFetchDocument(ctx, h.Dialer, address, kind, document)
 }
 
-func dialAndFetchDocument(ctx context.Context, dialer transport.Dialer, address string, kind transport.Kind, document any) (peerHandshake, error) {
+func dialAndFetchDocument(ctx context.Context, dialer transport.Dialer, address string, kind transport.Kind, document any) (transport.Hello, error) {
 	conn, err := dialer.Dial(ctx, address, transport.ChannelClient)
 	if err != nil {
-		return peerHandshake{}, err
+		return transport.Hello{}, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	return peerHandshake{Hello: conn.Peer(), version: conn.Version()}, requestDocument(conn, kind, document)
+	return conn.Peer(), requestDocument(conn, kind, document)
 }
 
 func requestDocument(conn *transport.Conn, kind transport.Kind, document any) error {

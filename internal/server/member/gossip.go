@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
-	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // gossipSwitch starts and stops this member's part in gossip. It is safe for concurrent use.
@@ -47,24 +47,9 @@ func (s *gossipSwitch) runWhileJoined(ctx context.Context, run func(context.Cont
 	}
 }
 
-// serveGossip is the handler of transport.ChannelMembership. A member that has not selected its cluster
-// could not tell which of the listed members it may name to its clients.
-func (h *Host) serveGossip(conn *transport.Conn) {
-	if h.hasSelectedCluster.Load() {
-		h.Membership.ServeConn(conn)
+func (h *Host) runGossip(ctx context.Context) {
+	if h.Config.Role != service.RoleVoter {
+		defer StartComponent(h.searchVoters)()
 	}
-}
-
-// runGossip calls stopMember with ErrWrongCluster if the seeds overrule the selected cluster.
-func (h *Host) runGossip(ctx context.Context, role Role, stopMember context.CancelCauseFunc) {
-	if h.selectCluster(ctx, role.ReadCachePosition) {
-		h.hasSelectedCluster.Store(true)
-		defer StartComponent(h.searchLostLeader)()
-		defer StartComponent(func(ctx context.Context) {
-			if err := h.reviewSelection(ctx); err != nil {
-				stopMember(err)
-			}
-		})()
-		h.gossip.runWhileJoined(ctx, h.Membership.Run)
-	}
+	h.gossip.runWhileJoined(ctx, h.Membership.Run)
 }

@@ -36,19 +36,10 @@ type Host struct {
 	sockets   *sockets
 	gossip    gossipSwitch
 	// log is nil before NewFeed.
-	log *feed.Log
-	// seedWarning, unless nil, is why the member has not joined a cluster, or may have joined the wrong one.
-	seedWarning   atomic.Pointer[string]
+	log           *feed.Log
 	surveyWarning sync.Once
 	// foreignSeedWarning, unless nil, names the seeds that are in other clusters.
 	foreignSeedWarning atomic.Pointer[string]
-	// hasSelectedCluster is true once selectCluster has succeeded.
-	hasSelectedCluster atomic.Bool
-	// acceptedSeeds has the addresses that checkSeed need not ask again. initialOrigin is set before gossip runs.
-	acceptedSeeds sync.Map
-	initialOrigin *service.LeaderIdentity
-	// isSelectionProvisional is true if selectCluster had no majority of all seeds. It is set before gossip runs.
-	isSelectionProvisional bool
 }
 
 // Open validates config and binds the member's ports. Nothing runs until Serve.
@@ -79,7 +70,7 @@ func Open(config Config) (*Host, error) {
 
 	gossipConfig := gossip.Config{
 		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL, KafkaAddress: bound.getKafkaAddress(config),
-		SeedAddresses: slices.Clone(config.JoinAddresses), CheckSeed: h.checkSeed, Socket: bound.gossip, Dialer: h.Dialer, Logger: config.Logger,
+		SeedAddresses: slices.Clone(config.JoinAddresses), Socket: bound.gossip, Dialer: h.Dialer, Logger: config.Logger,
 	}
 	for _, voter := range config.Voters {
 		if voter.Name != config.Name {
@@ -94,7 +85,6 @@ func Open(config Config) (*Host, error) {
 	uplinkConfig := uplink.ClientConfig{
 		Dialer:            h.Dialer,
 		IsVoter:           config.Role == service.RoleVoter,
-		ListVoters:        func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
 		FindVoterProcess:  config.FindVoterProcess,
 		ListGateways:      func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
 		RelayMode:         config.RelayMode,
@@ -106,8 +96,6 @@ func Open(config Config) (*Host, error) {
 		uplinkConfig.ReportSlowness = h.reportSlowness
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)
-	h.Uplink.SetOrigin(config.Voters, event.LogPosition{})
-	h.hasSelectedCluster.Store(len(h.listSeedAddresses()) == 0)
 	h.State = logstate.NewClient(h.Uplink)
 	voterAddresses := map[string]string{}
 	h.Membership.Subscribe(func(changed service.Member) {
@@ -180,9 +168,6 @@ func (h *Host) listHistoryWarnings() []string {
 	if h.log != nil {
 		warnings = append(warnings, h.log.ListSourceWarnings()...)
 	}
-	if warning := h.seedWarning.Load(); warning != nil {
-		warnings = append(warnings, *warning)
-	}
 	if warning := h.foreignSeedWarning.Load(); warning != nil {
 		warnings = append(warnings, *warning)
 	}
@@ -200,7 +185,7 @@ func (h *Host) GetBaseStatus() service.Status {
 	}
 	status.SetLeadership(leadership)
 	if status.Role != service.RoleVoter {
-		status.Voters = h.Uplink.ListVoters()
+		status.Voters, status.Assignments = h.Uplink.ListVoters(), h.Uplink.ListAssignments()
 	}
 	// A follower serves only reads, which need no commit.
 	status.IsReady = status.HasQuorum || status.IsCommitStalled && status.Role == service.RoleFollower
@@ -215,7 +200,7 @@ func (h *Host) GetBaseStatus() service.Status {
 			status.WaitingFor = append(status.WaitingFor, peer.Name)
 		}
 	}
-	if len(h.ListEndpoints(service.RoleVoter)) == 0 && h.seedWarning.Load() == nil {
+	if len(h.ListEndpoints(service.RoleVoter)) == 0 && h.foreignSeedWarning.Load() == nil {
 		status.Warnings = append(status.Warnings, "this member has not found a voter yet; check that --join has the --listen address of a running member")
 	}
 	return status

@@ -10,6 +10,7 @@ import (
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 func (c Config) validateKafka() error {
@@ -61,5 +62,8 @@ func (h *Host) serveKafka(ctx context.Context, backend service.Backend) {
 func (h *Host) inspectBroker(ctx context.Context, address string) (kafkaapi.BrokerState, error) {
 	var discovery clientproto.Discovery
 	_, err := h.fetchDocument(ctx, address, clientproto.KindDiscover, &discovery)
-	return kafkaapi.BrokerState{FollowsOtherVoters: discovery.Voters.Contradicts(h.Uplink.GetStatedVoters()), HasLeader: discovery.Origin != nil}, err
+	if errors.Is(err, transport.ErrClusterMismatch) {
+		return kafkaapi.BrokerState{IsInOtherCluster: true}, nil
+	}
+	return kafkaapi.BrokerState{HasLeader: discovery.Origin != nil}, err
 }

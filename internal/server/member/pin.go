@@ -20,11 +20,11 @@ func (h *Host) requireClusterID() error {
 	ctx, cancel := context.WithTimeout(context.Background(), clusterIDSurveyTimeout)
 	defer cancel()
 	addressesByID := map[string][]string{}
-	for _, report := range h.surveyAddresses(ctx, h.listSeedAddresses(), func([]seedReport) bool { return false }) {
+	h.surveyAddresses(ctx, h.listSeedAddresses(), func(report seedReport) {
 		if id := report.clusterID; !id.IsZero() {
 			addressesByID[id.String()] = append(addressesByID[id.String()], report.address)
 		}
-	}
+	})
 	message := fmt.Sprintf("a %s needs --cluster-id, or the file cluster-id in --credentials, with the ID that `quorlog cluster create` printed", h.Config.Role)
 	for _, id := range slices.Sorted(maps.Keys(addressesByID)) {
 		message += fmt.Sprintf("; to join the cluster at %s, add --cluster-id %s", strings.Join(slices.Sorted(slices.Values(addressesByID[id])), ", "), id)
@@ -35,13 +35,11 @@ func (h *Host) requireClusterID() error {
 	return errors.New(message)
 }
 
-// recordForeignSeeds makes the status name the reports from other clusters, and logs each change of that warning.
+// recordForeignSeeds makes the status name reports, which are from other clusters, and logs each change of that warning.
 func (h *Host) recordForeignSeeds(reports []seedReport) {
 	var foreign []string
 	for _, report := range reports {
-		if h.Identity.CheckClusterID(report.clusterID) != nil {
-			foreign = append(foreign, fmt.Sprintf("%s is in cluster %s", report.address, report.clusterID))
-		}
+		foreign = append(foreign, fmt.Sprintf("%s is in cluster %s", report.address, report.clusterID))
 	}
 	if len(foreign) == 0 {
 		h.foreignSeedWarning.Store(nil)

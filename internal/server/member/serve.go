@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	httpapi "github.com/quorlog/quorlog/internal/api/http"
 	nativeapi "github.com/quorlog/quorlog/internal/api/native"
 	"github.com/quorlog/quorlog/internal/base/budget"
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/net/transport"
@@ -39,24 +37,13 @@ type Role struct {
 	Assigner service.VoterAssigner
 	// ListElectionEvents is nil except on voters.
 	ListElectionEvents func() []service.ElectionEvent
-	// ReadCachePosition is nil except on followers. It is called at most once, before a voter is dialed.
-	ReadCachePosition func() CachePosition
 	// Handlers serve the role's channels. The Host adds those of clients and gossip.
 	Handlers transport.Handlers
 }
 
-// CachePosition is the history that a follower's cache holds. It is zero if the cache is empty.
-type CachePosition struct {
-	ClusterID   event.ClusterID
-	LogPosition event.LogPosition
-}
-
 // Serve runs gossip, the uplink, the APIs and role.Handlers until ctx ends or the HTTP listener
 // fails. It then answers the requests in flight, and only afterwards stops the rest.
-// A follower or gateway also stops with ErrWrongCluster.
 func (h *Host) Serve(ctx context.Context, role Role) error {
-	ctx, stopMember := context.WithCancelCause(ctx)
-	defer stopMember(nil)
 	if h.Identity.Authenticator != nil {
 		role.Reader = service.AuthorizedReader{Reader: role.Reader}
 	}
@@ -68,7 +55,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 		h.Metrics.RegisterDisk(h.Config.DataDirectory)
 	}
 	nativeServer := nativeapi.NewServer(backend, h.Config.Logger)
-	handlers := transport.Handlers{transport.ChannelClient: nativeServer.ServeConn, transport.ChannelMembership: h.serveGossip}
+	handlers := transport.Handlers{transport.ChannelClient: nativeServer.ServeConn, transport.ChannelMembership: h.Membership.ServeConn}
 	maps.Copy(handlers, role.Handlers)
 	handlers = h.countConnections(handlers)
 
@@ -81,7 +68,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 		go h.storeResolvedAddresses(ctx, maps.Clone(h.Config.Retained.listenAddresses))
 	}
 	defer StartComponent(h.Uplink.Run)()
-	defer StartComponent(func(ctx context.Context) { h.runGossip(ctx, role, stopMember) })()
+	defer StartComponent(h.runGossip)()
 	defer StartComponent(func(ctx context.Context) { h.maintainCredentials(ctx, role) })()
 	h.Config.Logger.Info("listening", "role", h.Config.Role, "address", h.Config.AdvertiseAddress, "http_url", h.HTTPURL)
 
@@ -100,9 +87,6 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	nativeServer.Drain(draining)
 	if err := apis.Wait(); err != nil {
 		return fmt.Errorf("serve HTTP at %s: %w", h.HTTPURL, err)
-	}
-	if err := context.Cause(ctx); errors.Is(err, ErrWrongCluster) {
-		return err
 	}
 	return nil
 }

@@ -12,15 +12,6 @@ const (
 	clusterIDSurveyTimeout = 2 * time.Second
 	// seedGracePeriod is how long the other seeds may take once the first has answered.
 	seedGracePeriod = 500 * time.Millisecond
-	// seedElectionTimeout is how long a member waits for seeds that are silent or name no voter, if they outnumber those that do.
-	seedElectionTimeout = 3 * time.Second
-	// provisionalPeriod is how long a majority of the seeds can overrule a selection that a minority made.
-	// Later, such a majority is as likely to be outdated addresses that another cluster has reused.
-	provisionalPeriod = 15 * time.Minute
-	// The interval between reviews of such a selection is its age divided by reviewAgeDivisor, within these limits.
-	minReviewInterval = 2 * time.Second
-	maxReviewInterval = time.Minute
-	reviewAgeDivisor  = 20
 	// gatewayLookupInterval paces the lookups when hundreds of members start together.
 	gatewayLookupInterval = 200 * time.Millisecond
 	// prefetchRetryInterval limits the lookups of a name that does not resolve.

@@ -47,8 +47,3 @@ func (c *consensus) verifyPeer(ctx context.Context, id raft.VoterID) error {
 		}
 	})
 }
-
-// ListVoters implements uplink.Leader.
-func (l leaderService) ListVoters() []service.Endpoint {
-	return l.consensus.listAssignments().ListEndpoints()
-}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/security/authority"
@@ -189,11 +190,14 @@ func TestGatewayCredentialsWriteNoTokenOrArchiveState(t *testing.T) {
 	requireNoError(t, err)
 	status, err := cluster.WaitForLeader(newWaitContext(t))
 	requireNoError(t, err)
+	identity := &transport.Identity{Name: "gateway-1", Security: transport.Security{Member: loaded}}
+	clusterID, err := event.ParseClusterID(status.ClusterID)
+	requireNoError(t, errors.Join(err, identity.AdoptClusterID(clusterID)))
 	gateway := uplink.NewClient(uplink.ClientConfig{
-		Dialer:     transport.Dialer{Identity: &transport.Identity{Name: "gateway-1", Security: transport.Security{Member: loaded}}},
-		ListVoters: func() []service.Endpoint { return status.Voters }, Logger: slog.New(slog.DiscardHandler),
+		Dialer: transport.Dialer{Identity: identity},
+		Logger: slog.New(slog.DiscardHandler),
 	})
-	gateway.SuggestVoters(status.Voters)
+	gateway.SuggestVoters(status.Assignments, nil, true)
 	defer member.StartComponent(gateway.Run)()
 	state := logstate.NewClient(gateway)
 	for _, key := range []string{"token/0000000000000000", "archive/manifest"} {

@@ -12,7 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
-// errForeignHistory ends the connection to a voter of a copy of the cluster.
+// errForeignHistory ends the connection to a voter whose log lacks a batch that the cluster committed.
 var errForeignHistory = errors.New("the voter holds another history")
 
 func isOtherHistory(err error) bool {
@@ -27,8 +27,8 @@ type CommittedLog interface {
 }
 
 // voterAdmission withholds the announcements of one connection until the voter has shown that it holds
-// the anchor, the highest log position that this member knows its cluster to have committed. A copy of the
-// cluster has the same ID and names, and its leader would capture every member with one higher term.
+// the anchor, the highest log position that this member knows its cluster to have committed. Voters that have all
+// returned from images keep the cluster ID, and their leader would capture every member with one higher term.
 // The proof is made when the connection opens, so a failover does not wait for it.
 type voterAdmission struct {
 	isAdmitted bool
@@ -36,8 +36,6 @@ type voterAdmission struct {
 	requested event.LogPosition
 	// latest is the voter's last announcement.
 	latest announcement
-	// comparison replaces the anchor if the voter cannot read that batch.
-	comparison majorityComparison
 }
 
 // getAnchorLocked ignores announcements on a voter, whose own replica knows better.
@@ -46,12 +44,8 @@ func (c *Client) getAnchorLocked() event.LogPosition {
 	if c.log != nil {
 		anchor = c.log.LogPosition()
 	}
-	if !c.config.IsVoter {
-		for _, known := range []event.LogPosition{c.seedCommit, c.forwarder.GetLeadership().Commit} {
-			if known.Index > anchor.Index {
-				anchor = known
-			}
-		}
+	if announced := c.forwarder.GetLeadership().Commit; !c.config.IsVoter && announced.Index > anchor.Index {
+		anchor = announced
 	}
 	return anchor
 }
@@ -77,14 +71,15 @@ func (c *Client) examineVoterLocked(peer *voterPeer) error {
 	state, anchor := &peer.admission, c.getAnchorLocked()
 	switch view := state.latest; {
 	case view.clusterID.IsZero():
-	case peer.conn.Version() < wire.Version2, anchor.Index == 0 && view.Leader != "", anchor.Index > 0 && view.Commit == anchor:
+	case anchor.Index == 0 && view.Leader != "", anchor.Index > 0 && view.Commit == anchor:
 		c.admitVoterLocked(peer)
 	case view.Leader == peer.name && view.HasQuorum && view.Term > anchor.Term && view.Commit.Index < anchor.Index:
 		return fmt.Errorf("%w: it leads term %d with a log that ends at batch %d, and batch %d was committed in term %d",
 			errForeignHistory, view.Term, view.Commit.Index, anchor.Index, anchor.Term)
 	case anchor.Index > 0 && state.requested.Index == 0:
 		state.requested = anchor
-		peer.requestLogPosition(anchor)
+		queueMessage(peer.conn, kindLogPositionRequest, encodeLogPosition, anchor)
+		peer.conn.FlushAsync()
 	}
 	return nil
 }
@@ -93,7 +88,7 @@ func (c *Client) examineVoterLocked(peer *voterPeer) error {
 func (c *Client) admitVoterLocked(peer *voterPeer) {
 	peer.admission.isAdmitted, peer.foreignAddress = true, ""
 	queueMessage(peer.conn, kindReceiptKey, (*wire.Encoder).PutRaw, c.receiptKey[:])
-	if c.config.ReportSlowness != nil && peer.conn.Version() >= wire.Version2 {
+	if c.config.ReportSlowness != nil {
 		_ = peer.conn.Queue(kindProbeRequest) // The queue is still almost empty.
 	}
 	peer.conn.FlushAsync()
@@ -101,9 +96,6 @@ func (c *Client) admitVoterLocked(peer *voterPeer) {
 
 // checkLogPositionReplyLocked admits the voter if stated is the anchor that it was asked for.
 func (c *Client) checkLogPositionReplyLocked(peer *voterPeer, stated event.LogPosition) error {
-	if stated != peer.admission.requested && slices.Contains(peer.admission.comparison.retriedAnchors, stated) {
-		return nil // A newer anchor has replaced that one.
-	}
 	if expected := peer.admission.requested; expected.Index == 0 || stated != expected {
 		return fmt.Errorf("%w: its batch %d has checksum %016x, expected batch %d with %016x",
 			errForeignHistory, stated.Index, stated.Checksum, expected.Index, expected.Checksum)
@@ -112,18 +104,13 @@ func (c *Client) checkLogPositionReplyLocked(peer *voterPeer, stated event.LogPo
 	return nil
 }
 
-// ListWarnings names the voters that are not used because they hold another history, or may do so.
+// ListWarnings names the voters that are not used because they have another cluster ID or history.
 func (c *Client) ListWarnings() (warnings []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, peer := range c.peers {
 		if peer.foreignAddress != "" {
 			warnings = append(warnings, service.DescribeForeignMember(service.Endpoint{Name: peer.name, Address: peer.foreignAddress}))
-			if peer.isMoveUnconfirmed {
-				warnings = append(warnings, peer.name+" states other addresses for most voters than this member knows; "+unconfirmedMoveAdvice)
-			}
-		} else if warning := c.describeIgnoredAddressLocked(peer); warning != "" {
-			warnings = append(warnings, warning)
 		}
 	}
 	slices.Sort(warnings)
@@ -133,14 +120,14 @@ func (c *Client) ListWarnings() (warnings []string) {
 // answerLogPositionRequest replies once this voter has committed the requested index, which may be never.
 func (s *Server) answerLogPositionRequest(conn *transport.Conn, requested event.LogPosition, hasTimeout bool) {
 	ctx, log := conn.Context(), s.config.Client.log
-	if hasTimeout && conn.Version() >= wire.Version3 && log.LogPosition().Index >= requested.Index {
+	if hasTimeout && log.LogPosition().Index >= requested.Index {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, logPositionReadTimeout)
 		defer cancel()
 	}
 	kind := kindLogPositionReply
 	stated, err := log.AwaitLogPosition(ctx, requested.Index)
-	if hasTimeout && errors.Is(err, context.DeadlineExceeded) && conn.Version() >= wire.Version3 {
+	if hasTimeout && errors.Is(err, context.DeadlineExceeded) {
 		kind, stated = kindLogPositionUnreadable, requested
 	} else if err != nil {
 		return

@@ -3,28 +3,27 @@ package uplink
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
-	"github.com/quorlog/quorlog/internal/write/forward"
 )
 
-// Announce reports that the result of GetLeadership or the cluster ID may have changed.
+// Announce reports that the result of GetLeadership, the cluster ID or the assignments may have changed.
 // It never blocks and does not call GetLeadership.
 func (s *Server) Announce() { s.leadershipChanged.Notify() }
 
 // Run sends announcements until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	var broadcastTimer, groupTimer <-chan time.Time
-	// Announce does not report that a voter has moved.
-	addressTimer := time.Tick(forward.AnnouncementInterval)
 	isLeading, group := false, 0
 	s.Announce()
 	for {
 		select {
 		case <-s.leadershipChanged:
+			s.refresh()
 			wasLeading := isLeading
 			leadership := s.config.GetLeadership()
 			isLeading = leadership.HasQuorum && leadership.Leader == s.config.Identity.Name
@@ -45,10 +44,6 @@ func (s *Server) Run(ctx context.Context) {
 		case <-broadcastTimer:
 			broadcastTimer = nil
 			s.broadcastChange()
-		case <-addressTimer:
-			s.mutex.Lock()
-			s.refreshLatest()
-			s.mutex.Unlock()
 		case <-s.loadSurged:
 			s.measureLoad()
 			s.broadcastChange()
@@ -146,22 +141,27 @@ func (s *Server) announceToGroup(group int) {
 	}
 }
 
+// refresh gives this voter's own client new assignments without waiting for a broadcast.
+func (s *Server) refresh() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refreshLatest()
+}
+
 func (s *Server) refreshLatest() {
 	previous := s.latest
 	// The leadership is read first, because a voter adopts the cluster ID before it reports a leader.
 	s.latest.Leadership = s.config.GetLeadership()
 	s.latest.clusterID, s.latest.featureLevel = s.config.Identity.ClusterID(), s.config.Identity.FeatureLevel()
-	// The nonce is read before the addresses, so that it never accompanies those from before the voter was verified.
 	if s.config.GetIncarnationNonce != nil {
 		s.latest.incarnationNonce = s.config.GetIncarnationNonce()
 	}
-	voters := s.config.Leader.ListVoters()
-	if s.latest.voterAddresses = encodeVoterAddresses(voters); s.latest.voterAddresses != previous.voterAddresses {
-		s.config.Client.SuggestVoters(voters)
-	}
-	hasChanged := s.latest.voterAddresses != previous.voterAddresses || s.latest.getLeaderTerm() != previous.getLeaderTerm()
-	if hasChanged && s.latest.getLeaderTerm() > 0 && s.latest.voterAddresses != "" {
-		s.config.Client.adoptReplicaAddresses(s.latest.voterAddresses)
+	if assignments := s.config.Leader.ListAssignments(); !slices.Equal(assignments, s.assignments) {
+		var encoder wire.Encoder
+		assignments.Encode(&encoder)
+		s.assignments, s.latest.assignments = assignments, string(encoder.Buffer)
+		s.latest.voterAddresses = encodeVoterAddresses(assignments.ListEndpoints())
+		s.config.Client.replaceAssignments(assignments)
 	}
 	s.latest.IsBusy = s.load.IsBusy() && s.latest.Leader == s.config.Identity.Name
 	s.latest.IsLeaderSilent = s.config.GetLeaderSilence() > leaderSilenceThreshold
@@ -172,11 +172,10 @@ func (s *Server) refreshLatest() {
 func (s *Server) sendLatest(conn *transport.Conn) {
 	latest := s.latest
 	latest.IsBusy = latest.IsBusy && s.isMetered(conn)
-	if conn.Version() < wire.Version2 {
-		latest.featureLevel = 0
-	}
-	if conn.Version() < wire.Version3 {
-		latest.incarnationNonce = 0
+	if conn.Version() < wire.Version4 {
+		latest.assignments = ""
+	} else {
+		latest.voterAddresses = ""
 	}
 	queueMessage(conn, kindAnnouncement, encodeAnnouncement, latest)
 	conn.FlushAsync()

@@ -21,13 +21,10 @@ import (
 
 // ClientConfig holds a Client's dependencies.
 type ClientConfig struct {
-	// Dialer's Identity adopts the cluster ID of the first voter that announces a leader, unless IsVoter is set.
+	// Dialer's Identity has the only cluster ID that the client accepts.
 	Dialer transport.Dialer
-	// IsVoter leaves the cluster ID to this process's own replica. A restored voter that heard the old
-	// cluster's leader would otherwise serve the new history to the old cluster's members and clients.
+	// IsVoter leaves the voters' addresses to this process's own replica.
 	IsVoter bool
-	// ListVoters returns the voters that gossip knows. Call Client.RefreshVoters when the answer changes.
-	ListVoters func() []service.Endpoint
 	// FindVoterProcess is nil except on a voter. It reports whether that voter and a process with name accept each other, and
 	// returns the nonce that this process announces, or 0 if it is unknown. Call Client.RefreshVoters when the answer changes.
 	FindVoterProcess func(name string) (nonce uint64, isFound bool)
@@ -55,9 +52,7 @@ type Client struct {
 	mutex     sync.Mutex
 	forwarder *forward.Forwarder[completion]
 	peers     map[string]*voterPeer
-	stated    statedAddresses
-	// seedCommit is the argument of SetOrigin.
-	seedCommit event.LogPosition
+	table     voterTable
 	// leaderSeenAt is about when a leader was last known, or the start.
 	leaderSeenAt clock.Instant
 	relay        relayPeer
@@ -93,7 +88,6 @@ func NewClient(config ClientConfig) *Client {
 		votersChanged: notify.NewSignal(),
 		forwarder:     forward.New[completion](forwarderConfig, clock.Now()),
 		peers:         map[string]*voterPeer{},
-		stated:        statedAddresses{suggested: map[string]string{}},
 		relay:         relayPeer{targetChanged: notify.NewSignal()},
 		leaderSeenAt:  clock.Now(),
 	}
@@ -139,8 +133,7 @@ func (c *Client) handleTimer() {
 // Close fails the pending requests and all later ones. An append that may commit gets problem.OutcomeUnknown.
 func (c *Client) Close() { c.applyInput(func(clock.Instant) { c.forwarder.Close() }) }
 
-// RefreshVoters makes the client read ListVoters again, and redial disconnected voters at once.
-// It never blocks.
+// RefreshVoters makes the client redial disconnected voters at once. It never blocks.
 func (c *Client) RefreshVoters() { c.votersChanged.Notify() }
 
 // Append implements service.Appender. An append that was resent after a failure can get

@@ -1,11 +1,11 @@
 package uplink
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,15 +37,11 @@ type testCluster struct {
 	checksum atomic.Uint64
 	// unreadableIndex is the last batch that no voter can read.
 	unreadableIndex atomic.Uint64
-	// archiveReturned, unless nil, ends the effect of unreadableIndex when it is closed.
-	archiveReturned chan struct{}
-	// statedVoters, unless nil, is what the voters state in place of their current addresses. Voters of v0.1.0 state none.
-	statedVoters atomic.Pointer[[]service.Endpoint]
 
-	mutex      sync.Mutex
-	endpoints  []service.Endpoint
-	leadership service.Leadership
-	offsets    map[string]event.Offset
+	mutex       sync.Mutex
+	assignments service.VoterAssignments
+	leadership  service.Leadership
+	offsets     map[string]event.Offset
 }
 
 type testVoter struct {
@@ -74,31 +70,30 @@ type testVoter struct {
 
 // newTestCluster returns a cluster in which voter a leads.
 func newTestCluster(t testing.TB) *testCluster {
-	c := &testCluster{t: t, voters: map[string]*testVoter{}, offsets: map[string]event.Offset{}, endpoints: make([]service.Endpoint, 3)}
+	c := &testCluster{t: t, voters: map[string]*testVoter{}, offsets: map[string]event.Offset{}, assignments: make(service.VoterAssignments, 3)}
 	t.Cleanup(c.goroutines.Wait)
 	for _, name := range []string{"a", "b", "c"} {
 		c.startVoter(name, testClusterID)
-	}
-	for _, voter := range c.voters {
-		voter.server.config.Client.RefreshVoters()
 	}
 	c.electLeader("a")
 	return c
 }
 
-// startVoter starts voter a, b or c at a new address.
+// startVoter starts a voter at a new address, with the next generation of the slot of a, b or c, which is the first letter of name.
 func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	c.mutex.Lock()
-	c.endpoints[name[0]-'a'] = service.Endpoint{Name: name, Address: listener.Addr().String()}
+	slot := &c.assignments[name[0]-'a']
+	*slot = service.VoterAssignment{Generation: slot.Generation + 1, Name: name, Address: listener.Addr().String()}
 	c.mutex.Unlock()
 	ctx, cancel := context.WithCancel(c.t.Context())
 	voter := &testVoter{cluster: c, identity: &transport.Identity{Name: name}, stop: cancel, stopped: make(chan struct{})}
 	voter.incarnationNonce.Store(rand.Uint64() | 1)
 	client := c.newClient(name)
+	client.config.IsVoter = true
 	_ = voter.identity.AdoptClusterID(clusterID)
 	client.SetLog(voter)
 	c.goroutines.Go(func() { client.Run(ctx) })
@@ -114,31 +109,13 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 	})
 }
 
-// stopVoters returns when no voter serves. Their ports stay bound and reject every connection, so
-// that a voter of a concurrent test cannot answer there.
-func (c *testCluster) stopVoters() {
-	for _, endpoint := range c.listVoters() {
-		c.voters[endpoint.Name].stop()
-		<-c.voters[endpoint.Name].stopped
-		listener, err := net.Listen("tcp", endpoint.Address)
-		if err != nil {
-			c.t.Fatal(err)
-		}
-		c.t.Cleanup(func() { listener.Close() })
-		c.goroutines.Go(func() {
-			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-				socket.Close()
-			}
-		})
-	}
-}
-
 func (c *testCluster) newClient(name string, gateways ...service.Endpoint) *Client {
 	client := NewClient(ClientConfig{
-		Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger, ListVoters: c.listVoters,
+		Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger,
 		ListGateways: func() []service.Endpoint { return gateways }, RelayMode: RelayAlways,
 	})
-	client.SetOrigin(c.listVoters(), event.LogPosition{})
+	_ = client.config.Dialer.Identity.AdoptClusterID(testClusterID)
+	client.SuggestVoters(c.listAssignments(), nil, false)
 	return client
 }
 
@@ -155,16 +132,13 @@ func (c *testCluster) startGateway(ctx context.Context) *Client {
 	return client
 }
 
-func (c *testCluster) listVoters() (voters []service.Endpoint) {
+func (c *testCluster) listAssignments() service.VoterAssignments {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, endpoint := range c.endpoints {
-		if endpoint.Name != "" {
-			voters = append(voters, endpoint)
-		}
-	}
-	return voters
+	return slices.Clone(c.assignments)
 }
+
+func (c *testCluster) listVoters() []service.Endpoint { return c.listAssignments().ListEndpoints() }
 
 func (c *testCluster) electLeader(name string) {
 	c.mutex.Lock()
@@ -218,9 +192,7 @@ func (v *testVoter) getLeadership() service.Leadership {
 	return v.cluster.leadership
 }
 
-func (v *testVoter) ListVoters() []service.Endpoint {
-	return *cmp.Or(v.cluster.statedVoters.Load(), new(v.cluster.listVoters()))
-}
+func (v *testVoter) ListAssignments() service.VoterAssignments { return v.cluster.listAssignments() }
 
 // LogPosition implements CommittedLog. The anchor of a test voter's own client comes from announcements.
 func (v *testVoter) LogPosition() event.LogPosition {
@@ -230,11 +202,8 @@ func (v *testVoter) LogPosition() event.LogPosition {
 // AwaitLogPosition implements CommittedLog. Each batch of the test log has one event.
 func (v *testVoter) AwaitLogPosition(ctx context.Context, index event.Index) (event.LogPosition, error) {
 	if uint64(index) <= v.cluster.unreadableIndex.Load() {
-		select {
-		case <-ctx.Done():
-			return event.LogPosition{}, ctx.Err()
-		case <-v.cluster.archiveReturned:
-		}
+		<-ctx.Done()
+		return event.LogPosition{}, ctx.Err()
 	}
 	if fork := v.fork.Load(); fork != nil {
 		return event.LogPosition{Index: index, EndOffset: event.Offset(index), Checksum: fork.Commit.Checksum}, nil

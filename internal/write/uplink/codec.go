@@ -71,13 +71,14 @@ const (
 )
 
 type announcement struct {
-	clusterID event.ClusterID
-	// featureLevel is 0, and not encoded, on a connection of wire version 1.
+	clusterID    event.ClusterID
 	featureLevel wire.FeatureLevel
-	// voterAddresses is from encodeVoterAddresses. It and IsLinkCongested are encoded only with featureLevel.
+	// voterAddresses is from encodeVoterAddresses, and empty from wire.Version4 on.
 	voterAddresses string
-	// incarnationNonce is from ServerConfig.GetIncarnationNonce. It is encoded only with featureLevel, and not if it is 0.
+	// incarnationNonce is from ServerConfig.GetIncarnationNonce. It is not encoded if it is 0 and assignments is empty.
 	incarnationNonce uint64
+	// assignments is an encoded service.VoterAssignments, or empty before wire.Version4.
+	assignments string
 	forward.Announcement
 }
 
@@ -94,8 +95,9 @@ func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
 		encoder.PutUint8(uint8(a.featureLevel))
 		encoder.PutString(a.voterAddresses)
 		encoder.PutBool(a.IsLinkCongested)
-		if a.incarnationNonce != 0 {
+		if a.incarnationNonce != 0 || a.assignments != "" {
 			encoder.PutUint64(a.incarnationNonce)
+			encoder.PutRaw([]byte(a.assignments))
 		}
 	}
 }
@@ -116,7 +118,10 @@ func decodeAnnouncement(payload []byte) (announcement, error) {
 		}
 		decoded.voterAddresses, decoded.IsLinkCongested = decoder.ReadString(), decoder.ReadBool()
 		if decoder.Len() > 0 {
-			if decoded.incarnationNonce = decoder.ReadUint64(); decoded.incarnationNonce == 0 {
+			decoded.incarnationNonce = decoder.ReadUint64()
+			if decoded.assignments = string(payload[len(payload)-decoder.Len():]); decoded.assignments != "" {
+				service.DecodeVoterAssignments(decoder)
+			} else if decoded.incarnationNonce == 0 {
 				decoder.Failf("the incarnation nonce is 0, expected it to be omitted")
 			}
 		}

@@ -32,9 +32,8 @@ type Leader interface {
 	service.CommitConfirmer
 	// CallState is logstate.Caller.
 	CallState(ctx context.Context, request []byte) (reply []byte, err error)
-	// ListVoters returns where the processes listen that own the voters' names. It needs no leadership.
-	// An address is empty if it may belong to the cluster from which the data directory was copied.
-	ListVoters() []service.Endpoint
+	// ListAssignments returns the owners of the voter slots. It needs no leadership.
+	ListAssignments() service.VoterAssignments
 }
 
 // ServerConfig holds a Server's dependencies. All except GetIncarnationNonce are required.
@@ -70,6 +69,8 @@ type Server struct {
 	// mutex is held from reading the leadership to queueing it, so that no connection gets an
 	// older announcement after a newer one.
 	mutex sync.Mutex
+	// assignments is what latest has in encoded form.
+	assignments service.VoterAssignments
 	// groups maps each connection to its announcement group.
 	groups          map[*transport.Conn]int
 	load            forward.LoadMeter

@@ -19,8 +19,8 @@ const (
 	// replicaRedialDelay is the first delay after a voter that is not needed closed the connection.
 	// All members lose it at once. Gossip of its restart, or its election, ends the delay early.
 	replicaRedialDelay = 2 * time.Second
-	// leaderLossDelay is how long no leader must be known before the suggested address of an
-	// unreachable voter is tried too. It outlasts a failover. All voters may have moved.
+	// leaderLossDelay is how long no leader must be known before a member asks others where the
+	// voters are. It outlasts a failover.
 	leaderLossDelay = 2 * time.Second
 	// logPositionReadTimeout is how long a voter tries to read the committed batch of a log position request.
 	logPositionReadTimeout = 2 * time.Second

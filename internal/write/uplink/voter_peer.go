@@ -29,15 +29,10 @@ type voterPeer struct {
 	// redialNow interrupts the delay between dials.
 	redialNow notify.Signal
 
-	// address is dialed unless it is empty; see selectAddressLocked.
-	address, gossipAddress string
-	usesSuggestion         bool
+	// address is empty once the name has left the table.
+	address string
 	// foreignAddress is where a process with this name last showed another history, until one is admitted.
 	foreignAddress string
-	// isMoveUnconfirmed is true if the reason for foreignAddress was errUnconfirmedMove.
-	isMoveUnconfirmed bool
-	// incarnationNonce is the last with which this voter announced addresses that agree with the stated ones, or 0.
-	incarnationNonce uint64
 	// The connected process has denied since disputedAt that it leads disputedTerm.
 	disputedTerm event.Term
 	disputedAt   clock.Instant
@@ -46,9 +41,7 @@ type voterPeer struct {
 	// conn is not nil while the forwarder regards the voter as connected.
 	conn      *transport.Conn
 	admission voterAdmission
-	// dialedAddress is that of conn.
-	dialedAddress string
-	// disconnect ends the current dial or connection. It never blocks, and is nil until there is an address.
+	// disconnect ends the current dial or connection. It never blocks.
 	disconnect context.CancelCauseFunc
 }
 
@@ -61,44 +54,42 @@ func (l *voterPeer) getAddress() string {
 }
 
 func (c *Client) updatePeers(ctx context.Context, group *sync.WaitGroup) {
-	voters := c.config.ListVoters()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	ensurePeer := func(name string) *voterPeer {
-		if c.peers[name] == nil {
-			c.peers[name] = &voterPeer{name: name, redialNow: notify.NewSignal()}
-		}
-		return c.peers[name]
-	}
-	for _, voter := range voters {
-		ensurePeer(voter.Name).gossipAddress = voter.Address
-	}
-	for name := range c.stated.byName {
-		ensurePeer(name)
-	}
-	for name := range c.stated.suggested {
-		ensurePeer(name)
-	}
-	for _, peer := range c.peers {
-		previous := peer.address
-		switch peer.address = c.selectAddressLocked(peer); {
-		case peer.disconnect == nil && peer.address != "":
-			peer.disconnect = func(error) {}
+	addresses := map[string]string{}
+	for _, assignment := range c.table.assignments {
+		addresses[assignment.Name] = assignment.Address
+		if c.peers[assignment.Name] == nil && assignment.Address != "" {
+			peer := &voterPeer{name: assignment.Name, address: assignment.Address, redialNow: notify.NewSignal(), disconnect: func(error) {}}
+			c.peers[peer.name] = peer
 			group.Go(func() { c.maintainConnection(ctx, peer) })
-		case peer.disconnect == nil:
-		case peer.address != previous:
+		}
+	}
+	for name, peer := range c.peers {
+		if peer.address != addresses[name] {
+			peer.address, peer.foreignAddress = addresses[name], ""
 			peer.disconnect(errAddressChanged)
 			peer.redialNow.Notify()
-		case peer.conn == nil:
+		} else if peer.conn == nil {
 			peer.redialNow.Notify()
 		}
 	}
 }
 
+// removeIfUnassigned reports whether peer, which has no connection, has left the table and is now forgotten.
+func (c *Client) removeIfUnassigned(peer *voterPeer) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if peer.address == "" {
+		delete(c.peers, peer.name)
+	}
+	return peer.address == ""
+}
+
 func (c *Client) maintainConnection(ctx context.Context, peer *voterPeer) {
 	delay, connectTimeout := redialBackoff.Min, dialTimeout
 	wasMismatched := false
-	for {
+	for !c.removeIfUnassigned(peer) {
 		wasConnected, err := c.runConnection(ctx, peer, connectTimeout)
 		if ctx.Err() != nil {
 			return
@@ -107,11 +98,8 @@ func (c *Client) maintainConnection(ctx context.Context, peer *voterPeer) {
 		isNeeded := !leadership.HasQuorum || leadership.Leader == peer.name
 		hasReplicaClosed := wasConnected && !isNeeded && !errors.Is(err, errStalled)
 		isMismatched := isOtherHistory(err)
-		if isMismatched || !wasConnected {
-			c.alternateAddress(peer)
-		}
 		if isMismatched && !wasMismatched {
-			c.config.Logger.Error("a voter belongs to another cluster or to a copy of this one; check its data directory, or restart this member if the cluster was recreated",
+			c.config.Logger.Error("a voter has another cluster ID or history; check its data directory, or after a restore or fork restart this member with the new --cluster-id",
 				"voter", peer.name, "error", err)
 		} else if wasConnected && !hasReplicaClosed {
 			c.config.Logger.Info("uplink connection ended", "voter", peer.name, "error", err)
@@ -152,7 +140,7 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 		if isOtherHistory(err) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			peer.foreignAddress, peer.isMoveUnconfirmed = voter.Address, errors.Is(err, errUnconfirmedMove)
+			peer.foreignAddress = voter.Address
 		}
 	}()
 
@@ -168,7 +156,7 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 	defer conn.Abort()
 	defer context.AfterFunc(ctx, conn.Abort)()
 	c.applyInput(func(now clock.Instant) {
-		peer.conn, peer.admission, peer.dialedAddress = conn, voterAdmission{}, voter.Address
+		peer.conn, peer.admission = conn, voterAdmission{}
 		select {
 		case <-peer.redialNow: // A leftover signal would skip the delay after this connection.
 		default:

@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -34,7 +33,7 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string, processNonce 
 				c.applyInput(deliverReplies)
 			}
 		case kindAnnouncement:
-			received, err := c.verifyAnnouncement(voter, frame.Payload)
+			received, err := c.verifyAnnouncement(frame.Payload)
 			if err != nil {
 				return err
 			}
@@ -55,60 +54,35 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string, processNonce 
 			if err := c.echoProbe(conn, voter, frame.Payload); err != nil {
 				return err
 			}
-		case kindLogPositionReply:
+		case kindLogPositionReply, kindLogPositionUnreadable:
+			// A voter that cannot read the batch from its archive repeats the requested position. Equal cluster IDs then stand for the comparison.
 			stated, err := decodeLogPosition(frame.Payload)
 			if err != nil {
 				return err
 			}
 			c.applyInput(func(now clock.Instant) {
 				deliverReplies(now)
-				if c.peers[voter].admission.comparison.recordReply(stated) {
-					c.compareWithMajorityLocked()
-				} else if err = c.checkLogPositionReplyLocked(c.peers[voter], stated); err == nil {
+				if err = c.checkLogPositionReplyLocked(c.peers[voter], stated); err == nil {
 					err = c.deliverAnnouncement(now, voter, c.peers[voter].admission.latest)
 				}
 			})
 			if err != nil {
 				return err
 			}
-		case kindLogPositionUnreadable:
-			requested, err := decodeLogPosition(frame.Payload)
-			if err != nil {
-				return err
-			}
-			c.applyInput(func(now clock.Instant) {
-				deliverReplies(now)
-				c.recordUnreadableLogPositionLocked(c.peers[voter], requested)
-			})
 		default:
 			return fmt.Errorf("unexpected frame kind %d", frame.Kind)
 		}
 	}
 }
 
-// verifyAnnouncement returns an empty view unless the voter is known to be in this member's
-// cluster. Only an announcement with a leader supplies the cluster ID, so that one voter that
-// was started on another cluster's disk cannot bind new members to that cluster.
-func (c *Client) verifyAnnouncement(voter string, payload []byte) (announcement, error) {
+// verifyAnnouncement returns an empty view unless the voter is known to be in this member's cluster.
+func (c *Client) verifyAnnouncement(payload []byte) (announcement, error) {
 	received, err := decodeAnnouncement(payload)
-	if err == nil {
-		err = c.checkAnnouncedVoters(voter, received)
-	}
-	// A voter's replica may be about to learn those addresses, and its mesh warns of a copy.
-	if c.config.IsVoter && errors.Is(err, errUnconfirmedMove) {
-		return announcement{}, c.config.Dialer.Identity.CheckClusterID(received.clusterID)
-	}
 	if err != nil {
 		return announcement{}, err
 	}
-	identity := c.config.Dialer.Identity
-	if received.Leader != "" && !c.config.IsVoter {
-		err = identity.AdoptClusterID(received.clusterID)
-	} else {
-		err = identity.CheckClusterID(received.clusterID)
-	}
-	if received.clusterID.IsZero() || received.clusterID != identity.ClusterID() {
-		return announcement{}, err
+	if identity := c.config.Dialer.Identity; received.clusterID.IsZero() || received.clusterID != identity.ClusterID() {
+		return announcement{}, identity.CheckClusterID(received.clusterID)
 	}
 	return received, nil
 }
@@ -118,13 +92,12 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 	if err != nil {
 		return err
 	}
-	defer c.compareWithMajorityLocked()
-	view, previousTerm := admitted.Announcement, c.stated.term
+	view, previousTerm := admitted.Announcement, c.table.term
 	if c.forwarder.GetLeadership().HasQuorum {
 		c.leaderSeenAt = now
 	}
 	c.forwarder.ReceiveAnnouncement(now, voter, view)
-	c.recordAddressesLocked(voter, admitted)
+	c.recordAssignmentsLocked(voter, admitted)
 	c.checkLeaderProcessLocked(now, voter, admitted)
 	if voter == view.Leader {
 		c.relay.isLeaderRemote = !c.peers[voter].conn.IsLocal()
@@ -136,7 +109,7 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 	c.timerDeadline = clock.Never
 	if leader := c.peers[view.Leader]; leader != nil && leader.conn == nil {
 		// A dial that began while that host was silent would repeat its SYN only after a second.
-		if previousTerm > 0 && c.stated.term > previousTerm && leader.disconnect != nil {
+		if previousTerm > 0 && c.table.term > previousTerm && leader.disconnect != nil {
 			leader.disconnect(errElected)
 		}
 		leader.redialNow.Notify()

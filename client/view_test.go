@@ -2,10 +2,8 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -34,15 +32,6 @@ func (r failingOffsetReader) Read(ctx context.Context, request service.ReadReque
 
 func getArchiveFailure() error { return problem.NewArchiveFailure("the bucket is down") }
 
-func newRecoveringArchive(isReadable *atomic.Bool) (getError func() error) {
-	return func() error {
-		if isReadable.Load() {
-			return nil
-		}
-		return getArchiveFailure()
-	}
-}
-
 // startMovedClient returns a client that has read the appends "first" and "second" with request,
 // and whose only remaining server has storedIDs and a failingOffsetReader.
 func startMovedClient(t *testing.T, request client.ReadRequest, getError func() error, storedIDs ...string) *client.Client {
@@ -68,34 +57,6 @@ func startMovedClient(t *testing.T, request client.ReadRequest, getError func() 
 	return cluster
 }
 
-func TestUnreadableLogPositionIsCheckedByItsRequestID(t *testing.T) {
-	for storedID, expected := range map[string]error{"second": nil, "other": client.ErrHistoryMismatch} {
-		t.Run(storedID, func(t *testing.T) {
-			t.Parallel()
-			cluster := startMovedClient(t, client.ReadRequest{}, getArchiveFailure, "first", storedID)
-			_, err := cluster.Read(t.Context(), client.ReadRequest{From: 2})
-			expectError(t, err, expected)
-			_, err = cluster.Append(t.Context(), "new", scan)
-			if expected == nil {
-				expectError(t, err, nil)
-			} else {
-				expectError(t, err, client.ErrRefused, expected)
-			}
-		})
-	}
-}
-
-func TestUnreadableLogPositionOfAFilteredPageIsCheckedByItsRequestID(t *testing.T) {
-	for storedID, expected := range map[string]error{"second": nil, "other": client.ErrHistoryMismatch} {
-		t.Run(storedID, func(t *testing.T) {
-			t.Parallel()
-			cluster := startMovedClient(t, client.ReadRequest{Filter: client.Filter{Topic: "orders"}}, getArchiveFailure, "first", storedID)
-			_, err := cluster.Append(t.Context(), "new", scan)
-			expectError(t, err, expected)
-		})
-	}
-}
-
 func TestTimeoutIsNoArchiveFailure(t *testing.T) {
 	t.Parallel()
 	var readCount atomic.Int32
@@ -109,32 +70,27 @@ func TestTimeoutIsNoArchiveFailure(t *testing.T) {
 	expectError(t, err, client.ErrRefused, client.ErrHistoryMismatch)
 }
 
-func TestUnreadableLogPositionIsComparedOnceItIsReadable(t *testing.T) {
+func TestComparisonThatNeedsAnUnreadableArchiveIsSkipped(t *testing.T) {
 	t.Parallel()
-	var isReadable atomic.Bool
-	cluster := startMovedClient(t, client.ReadRequest{}, newRecoveringArchive(&isReadable), "other", "second")
-	_, err := cluster.Read(t.Context(), client.ReadRequest{From: 3})
-	expectError(t, err, nil)
-	isReadable.Store(true)
-	for deadline := time.Now().Add(30 * time.Second); !errors.Is(err, client.ErrHistoryMismatch); time.Sleep(20 * time.Millisecond) {
-		if _, err = cluster.Read(t.Context(), client.ReadRequest{From: 3}); time.Now().After(deadline) {
-			t.Fatalf("the read returned %v, expected ErrHistoryMismatch", err)
-		}
+	for _, request := range []client.ReadRequest{{}, {Filter: client.Filter{Topic: "orders"}}} {
+		cluster := startMovedClient(t, request, getArchiveFailure, "first", "second")
+		_, err := cluster.Read(t.Context(), client.ReadRequest{From: 2})
+		expectError(t, err, nil)
+		_, err = cluster.Append(t.Context(), "new", scan)
+		expectError(t, err, nil)
 	}
 }
 
-func TestTailEndsOnceUnreadableLogPositionIsRefuted(t *testing.T) {
+func TestFollowerReadAfterAnAppendNeedsNoLeader(t *testing.T) {
 	t.Parallel()
-	var isReadable atomic.Bool
-	cluster := startMovedClient(t, client.ReadRequest{}, newRecoveringArchive(&isReadable), "other", "second")
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	var err error
-	for _, err = range cluster.Tail(ctx, 3) {
-		isReadable.Store(true)
+	finder := &electingFinder{Log: servicetest.NewLog(), refusal: problem.Errorf(problem.NoQuorum, "no leader")}
+	page, err := connectAndStopServer(t, finder.Log, finder, nil).Read(t.Context(), client.ReadRequest{Consistency: client.ConsistencyFollower})
+	if err != nil || len(page.Records) != 1 {
+		t.Errorf("Read returned %+v and error %v, expected one record", page.Records, err)
 	}
-	if !isReadable.Load() {
-		t.Fatal("the tail yielded nothing")
-	}
-	expectError(t, err, client.ErrHistoryMismatch)
+}
+
+func appendDirectly(t *testing.T, log *servicetest.Log, requestID string) {
+	_, err := newClient(t, client.Config{}, startServer(t, log.NewBackend()).address).Append(t.Context(), requestID, scan)
+	expectError(t, err, nil)
 }

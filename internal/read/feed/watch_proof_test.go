@@ -8,8 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-const firstLeaderHash, otherLeaderHash = 1, 2
-
 // requireForkRejected extends source beyond the idle cluster's log position.
 func requireForkRejected(t *testing.T, c *testCluster, follower, source *testMember) {
 	requireNoError(t, source.installBatches([]event.Batch{buildBatch(t, source.LogPosition(), 2, 1, 50)}))
@@ -31,39 +29,4 @@ func TestWatchWithoutProofDeliversNoFork(t *testing.T) {
 	count := follower.confirmationCount.Load()
 	c.waitUntil("three more confirmations", func() bool { return follower.confirmationCount.Load() >= count+3 })
 	requireForkRejected(t, c, follower, voters[2])
-}
-
-func startProvenFeed(t *testing.T) (c *testCluster, parent, follower *testMember) {
-	t.Parallel()
-	c = startCluster(t, 1, 1<<20)
-	follower = c.startMember(service.RoleFollower, "follower-1")
-	c.waitForChildCounts(c.replicas, 1)
-	c.commitBatches(20, 1, 50)
-	c.waitUntilCurrent(follower)
-	return c, c.replicas[0], follower
-}
-
-func TestParentThatForksAfterItsProofIsRejected(t *testing.T) {
-	c, parent, follower := startProvenFeed(t)
-	parent.leaderHash.Store(otherLeaderHash)
-	requireForkRejected(t, c, follower, parent)
-}
-
-func TestParentWithAnotherLeaderDeliversProvenBatches(t *testing.T) {
-	c, parent, follower := startProvenFeed(t)
-	parent.leaderHash.Store(otherLeaderHash)
-	c.commitBatches(20, 1, 50)
-	c.waitUntilCurrent(follower)
-	if follower.IsForeign(parent.Endpoint) {
-		t.Error("the follower excludes a parent with this cluster's history")
-	}
-}
-
-func TestLastBatchesOfATermNeedNoLeader(t *testing.T) {
-	c, parent, follower := startProvenFeed(t)
-	follower.isCutOff.Store(true)
-	parent.leaderHash.Store(0)
-	follower.leaderHash.Store(0)
-	c.commitBatches(20, 1, 50)
-	c.waitUntilCurrent(follower)
 }
