@@ -30,17 +30,24 @@ func (e *Epochs) contains(epoch Epoch) bool {
 	return epoch <= firstEpoch || epoch == e.Current || slices.Contains(e.Known[:], epoch)
 }
 
-// add evicts the oldest epoch that is neither Current nor in inUse.
-func (e *Epochs) add(epoch Epoch, inUse []Epoch) {
-	if epoch <= firstEpoch || slices.Contains(e.Known[:], epoch) {
-		return
+// merge adds lists, which each have their newest epoch first. It interleaves them, so that an outdated list displaces
+// no recent epoch, and evicts the oldest that are neither Current nor in inUse.
+func (e *Epochs) merge(inUse []Epoch, lists ...[]Epoch) {
+	var merged []Epoch
+	lists = append(lists, e.listKnown())
+	for age := range maxKnownEpochCount {
+		for _, list := range lists {
+			if age < len(list) && !slices.Contains(merged, list[age]) {
+				merged = append(merged, list[age])
+			}
+		}
 	}
-	evicted := len(e.Known) - 1
-	for e.Known[evicted] != 0 && (e.Known[evicted] == e.Current || slices.Contains(inUse, e.Known[evicted])) {
-		evicted--
+	for i := len(merged) - 1; len(merged) > maxKnownEpochCount; i-- {
+		if merged[i] != e.Current && !slices.Contains(inUse, merged[i]) {
+			merged = slices.Delete(merged, i, i+1)
+		}
 	}
-	copy(e.Known[1:], e.Known[:evicted])
-	e.Known[0] = epoch
+	copy(e.Known[:], merged)
 }
 
 func (e *Epochs) listKnown() []Epoch {
@@ -91,7 +98,11 @@ func (r *Replica) setEpoch(epoch Epoch) {
 	r.state.Epochs.Current, r.epochProof.isConfirmed = epoch, true
 }
 
-func (r *Replica) addKnownEpoch(epoch Epoch) { r.state.Epochs.add(epoch, r.epochProof.statedEpochs[:]) }
+func (r *Replica) addKnownEpoch(epoch Epoch) {
+	if epoch > firstEpoch && !slices.Contains(r.state.Epochs.Known[:], epoch) {
+		r.state.Epochs.merge(r.epochProof.statedEpochs[:], []Epoch{epoch})
+	}
+}
 
 // adoptInitialEpoch gives a directory without an epoch that of a confirmed peer, or firstEpoch.
 func (r *Replica) adoptInitialEpoch(epoch Epoch) {
@@ -117,11 +128,11 @@ func (r *Replica) updateEpochs(reports *[MaxVoters]report) {
 	if !r.hasEpoch() {
 		return
 	}
+	var lists [][]Epoch
 	for _, reply := range reports {
-		for _, known := range slices.Backward(reply.knownEpochs) {
-			r.addKnownEpoch(known)
-		}
+		lists = append(lists, reply.knownEpochs)
 	}
+	r.state.Epochs.merge(r.epochProof.statedEpochs[:], lists...)
 	if r.countPeers(func(id VoterID) bool { return slices.Contains(reports[id].knownEpochs, Epoch(r.nonce)) }) == len(r.peerIDs) {
 		r.setEpoch(Epoch(r.nonce))
 	}

@@ -30,13 +30,13 @@ func TestWipedVotersStartFromCheckpointsWhileTheArchiveIsDown(t *testing.T) {
 }
 
 func TestCheckpointDoesNotVerifyAWipedVoter(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		s.removeCommittedPrefix(s.voters...)
 		s.holdMessages(raft.KindAppend, s.a, s.d, s.e)
 		s.commitAppend("on-three-disks")
 		checkpointCount := s.archive.checkpointCount
 		s.archive.isDown = true
-		s.c.restartWiped()
+		s.restartWithLoss(s.c)
 		s.waitUntil("C has a checkpoint", func() bool { return s.archive.checkpointCount > checkpointCount })
 		s.partitionVoters(s.c, s.d, s.e)
 		s.expectNoElection()

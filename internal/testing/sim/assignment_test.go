@@ -206,7 +206,7 @@ func TestVoterThatForgetsAnAssignmentDoesNotCountThePreviousOwner(t *testing.T) 
 		s.partitionVoters(s.c, s.d, s.e)
 		s.c.rebootFromImage()
 		s.expectNoElection()
-		s.expectWaitReason(s.c, raft.WaitReasonUnprovenDisk, s.a, s.b)
+		s.expectTrue(!s.c.isVerified(), "C does not recover from D and the previous machine")
 	})
 }
 
@@ -355,12 +355,13 @@ func TestProcessAtAnotherAddressDoesNotReportForTheOnlyCopy(t *testing.T) {
 			}
 			return false
 		})
-		s.network.isCut = [maxHostCount][maxHostCount]bool{}
+		s.network.healCuts()
 		s.e.pause()
 		replacement.start()
 		s.expectNoElection()
 		s.expectWaitReason(replacement, raft.WaitReasonUnassignedAddress)
 		s.expectWaitReason(s.a, raft.WaitReasonUnprovenDisk, s.e)
+		replacement.undoReplacement()
 	})
 }
 

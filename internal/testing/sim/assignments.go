@@ -122,7 +122,12 @@ func (c *cluster) findSlotAddress(slot raft.VoterID) string {
 
 // assignSlot is an operator who runs `quorlog voters assign` for target. It reports whether a leader has the command.
 func (c *cluster) assignSlot(target *voter) bool {
-	leader := c.findLeader()
+	var leader *voter
+	for _, v := range c.machines {
+		if v.isRunning && v.summary.IsServing && (leader == nil || v.summary.Term > leader.summary.Term) {
+			leader = v
+		}
+	}
 	if leader == nil || leader.isPaused || leader.getFeatureLevel() < wire.FeatureLevel4 {
 		return false
 	}

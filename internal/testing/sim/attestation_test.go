@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 	"github.com/quorlog/quorlog/internal/write/forward"
@@ -88,7 +89,7 @@ func TestAttestedVoterWithUnfencedIncarnationsDoesNotOutrankItsReplacement(t *te
 // E is paused after it has stored an incarnation, and hears of the replacement at its own address during that fence.
 // It stores a higher incarnation, loses power again, and finds no other at its peers.
 func TestFencingVoterRemembersItsReplacement(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptAtLevel(t, wire.FeatureLevel3, func(s *script) {
 		fences := s.interruptRecoveries(s.e, 1)
 		s.e.pause()
 		s.partitionVoters(s.e)
@@ -100,7 +101,6 @@ func TestFencingVoterRemembersItsReplacement(t *testing.T) {
 		stored := s.e.disk.state.Vector[s.e.id]
 		s.e.resume()
 		applyToEach((*voter).start, s.a, s.b)
-		s.allowCandidates(s.a)
 		s.waitUntil("E stores a higher incarnation", func() bool { return s.e.disk.state.Vector[s.e.id] != stored })
 		applyToEach((*voter).kill, s.a, s.b)
 		s.e.rebootHost()

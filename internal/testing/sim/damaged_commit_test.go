@@ -20,12 +20,11 @@ func TestDamagedBatchIsRepairedFromVotersThatMissedItsCommit(t *testing.T) {
 	})
 }
 
-func TestDamagedBatchIsRepairedFromMovedVotersThatMissedItsCommit(t *testing.T) {
+func TestDamagedBatchIsRepairedFromRebootedVotersThatMissedItsCommit(t *testing.T) {
 	runScript(t, func(s *script) {
 		applyToEach((*voter).kill, s.d, s.e)
 		s.commitAppend("on-a-b-c")
-		s.b.moveVolume(false)
-		s.c.moveVolume(false)
+		applyToEach((*voter).cutPower, s.b, s.c)
 		s.proposeAppend(s.a, "only-on-a")
 		s.a.kill()
 		s.a.corruptEvent("on-a-b-c")

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/consensus/raft"
@@ -20,6 +21,9 @@ func (s *script) runClone(schedule func()) (clones []*vfs.Memory) {
 	s.holdMessages(raft.KindAppend, anyVoter, anyVoter)
 	schedule()
 	applyToEach((*voter).cutPower, s.voters...)
+	for _, member := range s.uplinks {
+		member.stop()
+	}
 	s.runFor(settleDelay)
 	for id, v := range s.voters {
 		clones, v.disk.data = append(clones, v.disk.data), originals[id]
@@ -165,6 +169,42 @@ func TestIntactVotersHaveWitnessesAfterTwoLosses(t *testing.T) {
 	})
 }
 
+func TestRecoveredVotersAreWitnesses(t *testing.T) {
+	runScript(t, func(s *script) {
+		applyToEach((*voter).rebootHost, s.voters...)
+		s.waitForVerification(s.voters...)
+		s.runFor(recoveryDelay)
+		for _, v := range s.voters[1:] {
+			v.restartWiped()
+			s.waitForVerification(v)
+			s.runFor(recoveryDelay)
+			for _, known := range s.a.disk.state.Epochs.Known {
+				s.expectTrue(slices.Contains(v.disk.state.Epochs.Known[:], known), v.name+" knows every epoch that A knows")
+			}
+		}
+	})
+}
+
+// E has the directory of a clone beside verified voters, and then all lose power.
+func TestDeniedLogThatIsAheadKeepsItsEpoch(t *testing.T) {
+	runScript(t, func(s *script) {
+		clones := s.runDrill(func() {})
+		s.allowCandidates()
+		s.startAll()
+		s.waitForVerification(s.voters...)
+		s.runFor(settleDelay)
+		s.e.misplaceDirectory(clones[s.e.id])
+		s.e.disk.isCatchUpStalled = true
+		s.ignoreCommitPositions()
+		s.e.start()
+		s.runFor(observationPeriod)
+		s.expectWaitReason(s.e, raft.WaitReasonClonedDirectory)
+		s.allowAllCandidates()
+		applyToEach((*voter).rebootHost, s.voters...)
+		s.expectNoElection()
+	})
+}
+
 func TestLastCopiesAreNotTakenForClonesBesideThreeEmptyDisks(t *testing.T) {
 	runScript(t, func(s *script) {
 		applyToEach((*voter).rebootHost, s.voters...)
@@ -181,11 +221,15 @@ func TestLastCopiesAreNotTakenForClonesBesideThreeEmptyDisks(t *testing.T) {
 
 func TestImageWithAnEvictedEpochRecoversBesideVerifiedVoters(t *testing.T) {
 	runScript(t, func(s *script) {
-		for count := range 30 {
+		rebootAll := func() {
 			applyToEach((*voter).rebootHost, s.voters...)
-			if s.waitForVerification(s.voters...); count == 0 {
-				s.e.saveDiskImage()
-			}
+			s.waitForVerification(s.voters...)
+		}
+		rebootAll()
+		s.e.saveDiskImage()
+		epoch := s.e.disk.state.Epochs.Current
+		for s.countVoters(func(v *voter) bool { return slices.Contains(v.disk.state.Epochs.Known[:], epoch) }) > 0 {
+			rebootAll()
 		}
 		s.commitAppend("after-the-image")
 		s.e.rebootFromImage()
@@ -202,6 +246,7 @@ func TestVotersThatAreAheadOfMostPeersResumeAfterAPowerCut(t *testing.T) {
 		s.c.saveDiskImage()
 		s.c.rebootHost()
 		s.waitForVerification(s.c)
+		s.runFor(recoveryDelay)
 		applyToEach((*voter).kill, s.d, s.e)
 		applyToEach((*voter).restartProcess, s.a, s.b, s.c)
 		s.electLeader(s.b)

@@ -10,7 +10,7 @@ import (
 // C answers the fence of B, reboots, recovers from voters that never heard that fence, and acknowledges without it.
 // B learns the new incarnation of C first from an untrusted sender, and only then receives the old answer.
 func TestFenceReplyOfSupersededIncarnationIsCancelledWhenItsSuccessorIsAlreadyKnown(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		appendsToC := s.holdMessages(raft.KindAppend, s.a, s.c)
 		s.holdMessages(raft.KindAppend, s.a, s.d, s.e)
 		s.proposeAppend(s.a, "entry")
@@ -20,7 +20,7 @@ func TestFenceReplyOfSupersededIncarnationIsCancelledWhenItsSuccessorIsAlreadyKn
 		fenceReplies := s.holdMessages(raft.KindFenceReply, s.c, s.b)
 		s.holdMatching(func(sent envelope) bool { return sent.Nonce == firstNonceOfC && hasFence(sent) })
 		s.holdMessages(raft.KindIncarnationQueryReply, s.a, s.b)
-		s.b.restartWiped()
+		s.restartWithLoss(s.b)
 		s.waitUntil("C answers the fence", func() bool { return len(fenceReplies.collected) > 0 })
 
 		isolation := s.holdMatching(func(sent envelope) bool { return sent.sender == s.b || sent.receiver == s.b })
@@ -122,12 +122,12 @@ func TestMarkerDoesNotCoverStateThatAnotherHostWrote(t *testing.T) {
 
 // Only C and E receive the fence, and neither can recover without the report of D, which ignores untrusted voters.
 func TestRecoveringVotersReportAnAbandonedFenceToItsOwner(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		fences := s.holdMessages(raft.KindFence, s.d, anyVoter)
-		s.d.restartWiped()
+		s.restartWithLoss(s.d)
 		s.waitUntil("D sends a fence", func() bool { return len(fences.collected) > 0 })
 		fences.stopCollecting()
-		s.d.restartWiped()
+		s.restartWithLoss(s.d)
 		s.waitForVerification(s.d)
 		s.runFor(observationPeriod)
 		abandoned := *fences.collected[0].Message

@@ -12,7 +12,7 @@ import (
 const recoveryDelay = 300 * time.Millisecond
 
 func TestAcknowledgementThatWaitedForFsyncCarriesTheFence(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		s.holdMessages(raft.KindAppend, s.a, s.d, s.e)
 		s.c.disk.isStalled = true
 		s.proposeAppend(s.a, "entry")
@@ -21,7 +21,7 @@ func TestAcknowledgementThatWaitedForFsyncCarriesTheFence(t *testing.T) {
 			return sent.receiver == s.a && (sent.sender != s.c || sent.Kind != raft.KindAppendReply)
 		})
 		s.network.cutBothWays(s.a.host, s.b.host)
-		s.b.restartWiped()
+		s.restartWithLoss(s.b)
 		s.runFor(recoveryDelay)
 		s.expectTrue(s.b.summary.Phase == raft.PhaseFencing, "the fence waits for the disk of C")
 		s.c.disk.isStalled = false
@@ -32,12 +32,12 @@ func TestAcknowledgementThatWaitedForFsyncCarriesTheFence(t *testing.T) {
 }
 
 func TestFenceIsNotAnsweredBeforeItIsDurable(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		s.partitionVoters(s.a, s.b)
 		s.proposeAppend(s.a, "entry")
 		s.partitionVoters(s.a)
 		s.c.disk.isStalled = true
-		s.b.restartWiped()
+		s.restartWithLoss(s.b)
 		s.runFor(recoveryDelay)
 
 		// C loses the fence, and completes a quorum with the earlier acknowledgement of B.
@@ -52,15 +52,15 @@ func TestFenceIsNotAnsweredBeforeItIsDurable(t *testing.T) {
 }
 
 func TestDelayedFenceOfEarlierProcessDoesNotMarkIntactDiskAsLost(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		abandoned := s.holdMatching(func(sent envelope) bool { return sent.Kind != raft.KindBootstrap && sent.Vector[s.d.id].Number > 1 })
-		s.d.restartWiped()
+		s.restartWithLoss(s.d)
 		s.waitUntil("D sends a fence", func() bool { return len(abandoned.collected) > 0 })
 		abandoned.stopCollecting()
 		for _, sent := range abandoned.collected {
 			sent.Vector[s.d.id].Nonce = math.MaxUint64 // It wins the tie with the next process in every seed.
 		}
-		s.d.restartWiped()
+		s.restartWithLoss(s.d)
 		s.waitForConvergence()
 
 		applyToEach((*voter).restartWiped, s.a, s.b)
@@ -71,7 +71,7 @@ func TestDelayedFenceOfEarlierProcessDoesNotMarkIntactDiskAsLost(t *testing.T) {
 }
 
 func TestCountedAcknowledgementOfWipedVoterIsCancelled(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		acknowledgeAroundWipe(s)
 		s.expectTrue(!s.isCommitted("entry"), "the entry is uncommitted")
 		s.electLeader(s.d)
@@ -80,7 +80,7 @@ func TestCountedAcknowledgementOfWipedVoterIsCancelled(t *testing.T) {
 
 // https://kafka-options-explorer.conduktor.io/kip/903
 func TestDelayedAcknowledgementOfWipedVoterIsNotCounted(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		replies := s.holdMatching(func(sent envelope) bool { return sent.sender == s.b && sent.receiver == s.a })
 		acknowledgeAroundWipe(s)
 		s.deliverMessages(replies)
@@ -96,7 +96,7 @@ func acknowledgeAroundWipe(s *script) {
 	s.partitionVoters(s.a, s.b)
 	s.proposeAppend(s.a, "entry")
 	s.partitionVoters(s.a)
-	s.b.restartWiped()
+	s.restartWithLoss(s.b)
 	s.waitForVerification(s.b)
 	s.partitionVoters(s.a, s.c)
 	s.runFor(recoveryDelay)
@@ -104,7 +104,7 @@ func acknowledgeAroundWipe(s *script) {
 }
 
 func TestCountedVoteOfWipedVoterIsCancelled(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		requests := s.holdMessages(raft.KindVote, s.b, s.a, s.d, s.e)
 		s.a.restartProcess()
 		s.startElection(s.b)
@@ -113,7 +113,7 @@ func TestCountedVoteOfWipedVoterIsCancelled(t *testing.T) {
 
 		// C recovers from three voters that received no message of that term.
 		s.partitionVoters(s.b)
-		s.c.restartWiped()
+		s.restartWithLoss(s.c)
 		s.waitForVerification(s.c)
 		s.allowCandidates()
 		s.partitionVoters(s.b, s.e)
@@ -127,13 +127,13 @@ func TestCountedVoteOfWipedVoterIsCancelled(t *testing.T) {
 }
 
 func TestWipedVoterDoesNotVoteAgainInTheTermThatItLearns(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		requestsOfB, requestsOfD := splitVotes(s)
 		s.holdMessages(raft.KindAppend, s.b, anyVoter)
 		s.deliverMessages(requestsOfB)
 		s.waitUntil("B leads", s.b.isLeading)
 		s.partitionVoters(s.b)
-		s.c.restartWiped()
+		s.restartWithLoss(s.c)
 		s.waitForVerification(s.c)
 		s.deliverMessages(requestsOfD)
 		s.expectNoElection()

@@ -7,18 +7,18 @@ import (
 )
 
 func TestWipedVoterDoesNotRecoverFromTwoPeers(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		s.holdMessages(raft.KindAppend, s.a, s.d, s.e)
 		s.commitAppend("on-a-b-c")
 		s.partitionVoters(s.a, s.b)
-		s.c.restartWiped()
+		s.restartWithLoss(s.c)
 		s.expectNoElection()
 		s.expectWaitReason(s.c, raft.WaitReasonLostDisk, s.a, s.b)
 	})
 }
 
 func TestVoterKilledDuringRestoreStaysUnverified(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		restorePartially(s)
 		s.c.restartProcess()
 		s.expectNoElection()
@@ -27,7 +27,7 @@ func TestVoterKilledDuringRestoreStaysUnverified(t *testing.T) {
 }
 
 func TestRestoringVoterDoesNotVote(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		restorePartially(s)
 		s.expectNoElection()
 		s.expectTrue(s.c.summary.Phase == raft.PhaseRestoring, "C is still restoring")
@@ -38,8 +38,9 @@ func TestRestoringVoterDoesNotVote(t *testing.T) {
 func restorePartially(s *script) {
 	s.holdMessages(raft.KindAppend, s.a, s.d, s.e)
 	s.commitAppends("on-a-b-c", 50)
-	s.c.restartWiped()
-	s.waitUntil("C has stored a batch", func() bool { return len(s.c.disk.checksums) > 0 })
+	s.restartWithLoss(s.c)
+	initialCount := len(s.c.disk.checksums)
+	s.waitUntil("C has stored a batch", func() bool { return len(s.c.disk.checksums) > initialCount })
 	s.partitionVoters(s.a, s.b)
 }
 

@@ -241,6 +241,7 @@ func TestVoterDoesNotRestoreFromAForkThatArrivesAfterItsFence(t *testing.T) {
 		})
 		s.e.misplaceDirectory(forked)
 		s.e.eraseCloneEpoch()
+		s.holdMessages(raft.KindIncarnationQueryReply, anyVoter, s.e)
 		s.e.start()
 		s.runFor(observationPeriod)
 		s.expectTrue(!s.c.isVerified() && !s.d.isVerified(), "C and D wait for a log that was reported")

@@ -30,7 +30,7 @@ var failedSeedPattern = regexp.MustCompile(`-first-seed (\d+) -seeds 1: at [^:]*
 
 // Without -planted-bugs, this test checks only that each bug still matches the source.
 func TestPlantedBugs(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, plantedNodeBugs) {
+	for _, bug := range slices.Concat(plantedBugs, plantedIdentityBugs, plantedNodeBugs) {
 		runWithMutant(t, bug, "sim", func(t *testing.T, binaryPath string) {
 			var scriptName, seedReport string
 			switch detector := getRecordedDetector(bug.name); detector {
@@ -51,6 +51,13 @@ func TestPlantedBugs(t *testing.T) {
 			}
 			testName, _, _ := strings.Cut(cmp.Or(scriptName, "TestSeeds"), "/")
 			t.Logf("seed: %s; script: %s; detector: %s %s", seedReport, scriptName, bug.name, testName)
+		})
+	}
+	for _, bug := range plantedAvailabilityBugs {
+		runWithMutant(t, bug.plantedBug, "sim", func(t *testing.T, binaryPath string) {
+			if !strings.Contains(runMutant(t, binaryPath, "-test.run=^"+bug.testName+"$"), "--- FAIL: "+bug.testName) {
+				t.Fatalf("%s passes", bug.testName)
+			}
 		})
 	}
 	runWithMutant(t, plantedFailoverRace, "sim", func(t *testing.T, binaryPath string) {

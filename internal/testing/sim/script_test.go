@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
@@ -33,6 +35,8 @@ type script struct {
 	filters       []*messageFilter
 	// mayCampaign selects the voters whose pre-vote requests are delivered.
 	mayCampaign func(*voter) bool
+	// loseDisk is set by runScriptWithEachLoss.
+	loseDisk func(*voter)
 }
 
 // runScript starts schedule with A as the leader and one event on every disk.
@@ -45,6 +49,42 @@ func runScript(t *testing.T, schedule func(*script)) {
 		s.waitForConvergence()
 		schedule(s)
 	})
+}
+
+// runScriptAtLevel is runScript with a log that keeps level until schedule sets upgradeAt.
+func runScriptAtLevel(t *testing.T, level wire.FeatureLevel, schedule func(*script)) {
+	runScriptFromEmptyDisks(t, func(s *script) {
+		s.initialFeatureLevel, s.upgradeIndex, s.upgradeAt = level, 0, clock.Never
+		s.startAll()
+		s.electLeader(s.a)
+		s.commitAppend("initial")
+		s.waitForConvergence()
+		schedule(s)
+	})
+}
+
+// runScriptWithEachLoss runs schedule with both kinds of lost disk that recover without a leader's assignment.
+func runScriptWithEachLoss(t *testing.T, schedule func(*script)) {
+	t.Run("wipe below level 4", func(t *testing.T) {
+		runScriptAtLevel(t, wire.FeatureLevel3, func(s *script) {
+			s.loseDisk = (*voter).wipeDisk
+			schedule(s)
+		})
+	})
+	t.Run("rollback", func(t *testing.T) {
+		runScript(t, func(s *script) {
+			applyToEach((*voter).saveDiskImage, s.voters...)
+			s.commitAppend("after-the-images")
+			s.waitForConvergence()
+			s.loseDisk = (*voter).rollBackDisk
+			schedule(s)
+		})
+	})
+}
+
+func (s *script) restartWithLoss(v *voter) {
+	s.loseDisk(v)
+	v.start()
 }
 
 // runScriptFromEmptyDisks heals the cluster after schedule, and then requires progress and that

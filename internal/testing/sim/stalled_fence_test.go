@@ -23,9 +23,9 @@ func TestStalledDiskDoesNotDelayARecoveryBesideThreeHealthyVoters(t *testing.T) 
 }
 
 func TestRebootedVotersNameAStalledPeerAndAcceptAnAttestation(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		s.b.disk.isStalled = true
-		s.e.wipeDisk()
+		s.loseDisk(s.e)
 		applyToEach((*voter).cutPower, s.c, s.d)
 		s.startAll()
 		s.expectNoElection()

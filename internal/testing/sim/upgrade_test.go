@@ -3,22 +3,9 @@ package sim
 import (
 	"testing"
 
-	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 )
-
-// runScriptAtLevel is runScript with a log that keeps level until schedule sets upgradeAt.
-func runScriptAtLevel(t *testing.T, level wire.FeatureLevel, schedule func(*script)) {
-	runScriptFromEmptyDisks(t, func(s *script) {
-		s.initialFeatureLevel, s.upgradeIndex, s.upgradeAt = level, 0, clock.Never
-		s.startAll()
-		s.electLeader(s.a)
-		s.commitAppend("initial")
-		s.waitForConvergence()
-		schedule(s)
-	})
-}
 
 func TestUpgradeRecordsTheOwnersAndFencesNobody(t *testing.T) {
 	runScriptAtLevel(t, wire.FeatureLevel3, func(s *script) {

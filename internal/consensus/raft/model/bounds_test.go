@@ -36,12 +36,28 @@ var (
 		faults: []fault{{faultDuplicate, threeVoters}},
 	}
 	threeWithNewAddress = bounds{
-		name: "3 voters, second process and new address", voterCount: 3, maxIncarnationNumber: 2,
+		name: "3 voters, second process and new address", voterCount: 3, maxIncarnationNumber: 2, maxAssignmentCount: 1,
 		faults: []fault{{faultDuplicate, voterB}, {faultChangeAddress, voterB}},
 	}
 	threeWithReplacement = bounds{
-		name: "3 voters, interrupted recovery, replacement and attestation", voterCount: 3, maxIncarnationNumber: 2,
+		name: "3 voters, interrupted recovery, replacement and attestation", voterCount: 3, maxIncarnationNumber: 2, maxAssignmentCount: 1,
 		faults: []fault{{faultReboot, voterB}, {faultReplace, voterB}, {faultAttest, voterB}}, laggingVoters: voterC,
+	}
+	threeWithAttestedClone = bounds{
+		name: "3 voters, second process beside an attested one", voterCount: 3, maxIncarnationNumber: 2,
+		faults: []fault{{faultDuplicate, voterB}, {faultRebootAttested, voterB}},
+	}
+	threeWithAssignedElection = bounds{
+		name: "3 voters, replacement and elections", voterCount: 3, candidates: threeVoters, maxTerm: 2, maxIncarnationNumber: 1, maxAssignmentCount: 1,
+		faults: []fault{{faultReplace, threeVoters}},
+	}
+	threeWithPowerCut = bounds{
+		name: "3 voters, learner beside two reboots", voterCount: 3, maxIncarnationNumber: 1, maxAssignmentCount: 1,
+		faults: []fault{{faultWipe, voterB}, {faultReboot, voterA}, {faultReboot, voterC}},
+	}
+	fiveWithReplacement = bounds{
+		name: "5 voters, replacement beside the running owner", voterCount: 5, maxIncarnationNumber: 1, maxAssignmentCount: 1,
+		faults: []fault{{faultReplace, voterA | voterB}},
 	}
 	fiveWithCommit = bounds{
 		name: "5 voters, commit around a wipe", voterCount: 5, maxIncarnationNumber: 1,
@@ -67,7 +83,8 @@ var (
 
 	defaultBounds = []bounds{
 		threeWithRollback, threeWithDelay, threeWithAttestation, threeWithOldReplies, threeWithDuplicate, threeWithNewAddress, threeWithReplacement,
-		fiveWithCommit, fiveWithElection, fiveWithDuplicate, fiveWithTwoWipes, fiveWithOldReply,
+		threeWithAttestedClone, threeWithAssignedElection, threeWithPowerCut,
+		fiveWithReplacement, fiveWithCommit, fiveWithElection, fiveWithDuplicate, fiveWithTwoWipes, fiveWithOldReply,
 	}
 )
 
@@ -102,6 +119,21 @@ var largeBounds = []bounds{{
 	name: "3 voters, consecutive wipes", voterCount: 3, maxProposalIndex: 2, maxIncarnationNumber: 1,
 	faults: []fault{{faultLoseDisk, threeVoters}, {faultLoseDisk, threeVoters}, {faultReboot, threeVoters}},
 }, {
-	name: "5 voters, second process and new address", voterCount: 5, maxIncarnationNumber: 2,
-	faults: []fault{{faultDuplicate, voterB}, {faultChangeAddress, voterB}}, laggingVoters: voterD | voterE, silentVoters: fiveVoters &^ voterB,
+	name: "3 voters, two assignments and an attestation", voterCount: 3, maxIncarnationNumber: 2, maxAssignmentCount: 2,
+	faults: []fault{{faultReboot, voterB}, {faultReplace, voterB}, {faultAttest, voterB}}, laggingVoters: voterC,
+}, {
+	name: "3 voters, replacement and delay", voterCount: 3, candidates: voterB, maxTerm: 2, maxIncarnationNumber: 1, maxAssignmentCount: 1,
+	faults: []fault{{faultReplace, voterA | voterB}}, maxDelayCount: 1, delayedKinds: allKinds,
+}, {
+	name: "3 voters, image from before an assignment", voterCount: 3, maxProposalIndex: 2, maxIncarnationNumber: 2, maxAssignmentCount: 2,
+	faults: []fault{{faultSaveImage, voterB}, {faultWipe, voterB}, {faultLoseDisk, voterB}}, laggingVoters: voterC,
+}, {
+	name: "3 voters, assignment, reboot and attestation", voterCount: 3, maxIncarnationNumber: 1, maxAssignmentCount: 1,
+	faults: []fault{{faultWipe, threeVoters}, {faultReboot, threeVoters}, {faultAttest, threeVoters}},
+}, {
+	name: "5 voters, two assignments", voterCount: 5, maxIncarnationNumber: 1, maxAssignmentCount: 2,
+	faults: []fault{{faultWipe, voterB}, {faultWipe, voterC}}, laggingVoters: voterD | voterE,
+}, {
+	name: "5 voters, replacement while a peer rolls back", voterCount: 5, maxIncarnationNumber: 1, maxAssignmentCount: 1,
+	faults: []fault{{faultReplace, voterB}, {faultLoseDisk, voterC}}, laggingVoters: voterD | voterE, silentVoters: voterD | voterE,
 }}

@@ -24,7 +24,7 @@ func (s *state) observeFence(p *process) {
 	s.fenced[p.name] = max(s.fenced[p.name], p.known[p.name])
 	for index := range s.processes {
 		if other := &s.processes[index]; other != p && other.phase != phaseAbsent && other.name == p.name {
-			other.isLost, other.isReplaced = true, p.hasKnownLoss && (other.isReplaced || !other.isLost)
+			other.isLost, other.isReplaced = true, p.directoryID != other.directoryID && (other.isReplaced || !other.isLost)
 		}
 	}
 }

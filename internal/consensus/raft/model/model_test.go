@@ -60,10 +60,12 @@ func TestEachRuleIsNecessary(t *testing.T) {
 		ruleCancelReports:            {"cancel reports", fiveWithTwoWipes},
 		ruleCancelDisputedReports:    {"cancel disputed reports", fiveWithOldReply},
 		ruleKeepVouchedIncarnations:  {"keep vouched incarnations", fiveWithTwoWipes},
-		ruleIntactDiskLosesTies:      {"intact disk loses ties", threeWithNewAddress},
-		ruleIntactDiskTakesOneNumber: {"intact disk takes one number", threeWithNewAddress},
-		ruleReplacementSkipsNumbers:  {"replacement skips numbers", threeWithReplacement},
-		ruleSupersessionIsStored:     {"supersession is stored", threeWithReplacement},
+		ruleIntactDiskLosesTies:      {"intact disk loses ties", threeWithAttestedClone},
+		ruleIntactDiskTakesOneNumber: {"intact disk takes one number", threeWithAttestedClone},
+		ruleGenerationRises:          {"generation rises", threeWithReplacement},
+		ruleOnlyOwnGeneration:        {"only the own generation", threeWithReplacement},
+		ruleNewOwnerFences:           {"new owner fences", threeWithAssignedElection},
+		ruleNewOwnerHasKnownLoss:     {"new owner has a known loss", threeWithReplacement},
 	} {
 		if rule(removed) == ruleNone {
 			continue

@@ -24,8 +24,10 @@ const (
 	ruleKeepVouchedIncarnations
 	ruleIntactDiskLosesTies
 	ruleIntactDiskTakesOneNumber
-	ruleReplacementSkipsNumbers
-	ruleSupersessionIsStored
+	ruleGenerationRises
+	ruleOnlyOwnGeneration
+	ruleNewOwnerFences
+	ruleNewOwnerHasKnownLoss
 	ruleCount
 )
 
@@ -64,8 +66,6 @@ func (m *model) receiveMessage(s *state, p *process, received *message, acceptsV
 	}
 	switch {
 	case received.kind == kindFence:
-		p.isUnsettled = false
-		m.persistVector(p)
 		return p.buildMessage(kindFenceReply, received.from)
 	case received.kind == kindFenceReply:
 		m.handleFenceReply(s, p, received)
@@ -98,7 +98,9 @@ func (m *model) mergeVector(p *process, received *message, acceptsVector bool) {
 	}
 	m.persistVector(p)
 	if own := received.known[p.name]; acceptsVector && p.known[p.name] < own {
-		p.isSuperseded = p.isSuperseded || own-p.known[p.name] > replacementIncrement/2
+		if !m.hasRule(ruleOnlyOwnGeneration) && !p.isUnassigned {
+			p.generation = own.getGeneration()
+		}
 		p.known[p.name], p.isIntact = own, false
 		p.startAsking()
 		m.persistVector(p)
@@ -118,8 +120,7 @@ func (m *model) cancelAnswers(p *process, name uint8) {
 }
 
 func (m *model) persistVector(p *process) {
-	p.hasKnownLoss = p.hasKnownLoss || p.isSuperseded && !p.isUnsettled && m.hasRule(ruleSupersessionIsStored)
-	if !p.isUnsettled && m.hasRule(ruleFenceIsDurable) {
+	if m.hasRule(ruleFenceIsDurable) {
 		own := p.stored[p.name]
 		p.stored, p.stored[p.name] = p.known, own
 	}
@@ -130,19 +131,38 @@ func (p *process) startAsking() {
 	p.phase, p.target, p.reports, p.askedNonces = phaseAsking, 0, [maxVoters]report{}, [maxVoters]uint8{}
 }
 
+func (m *model) assignSlot(s *state, learner *process) {
+	s.assignmentCount++
+	s.assignedDirectories[learner.name] = learner.directoryID
+	if m.hasRule(ruleGenerationRises) {
+		s.assignedGenerations[learner.name] += generationUnit
+	} else {
+		m.adoptAssignment(s, learner)
+	}
+}
+
+// adoptAssignment needs no message, which covers every way in which the learner could hear of it.
+func (m *model) adoptAssignment(s *state, p *process) {
+	p.generation, p.isUnassigned, p.isIntact, p.hasKnownLoss = s.assignedGenerations[p.name], false, false, true
+	p.known[p.name], p.stored[p.name] = max(p.known[p.name], p.generation), p.generation
+	if !m.hasRule(ruleNewOwnerHasKnownLoss) {
+		p.hasKnownLoss, p.isLost = false, false // The operator truthfully states that this directory is no image.
+	}
+	if !m.hasRule(ruleNewOwnerFences) && p.log.hasPrefix(s.committed) {
+		p.phase = phaseVerified
+	}
+}
+
 // startFence needs no reply to the ask, so the model allows every incarnation that some replies would justify, and lower ones.
 func (m *model) startFence(s *state, p *process) {
 	if chosen := p.known[p.name]; !p.isIntact || chosen%numberUnit != incarnation(p.nonce) || !m.hasRule(ruleIntactDiskTakesOneNumber) {
 		chosen = chosen - chosen%numberUnit + numberUnit + incarnation(p.nonce)
-		if p.hasKnownLoss && chosen < replacementIncrement && m.hasRule(ruleReplacementSkipsNumbers) {
-			chosen += replacementIncrement - numberUnit
-		}
 		if !p.isIntact && m.hasRule(ruleIntactDiskLosesTies) {
 			chosen |= unprovenNonceBit
 		}
 		p.known[p.name], p.stored[p.name] = chosen, chosen
 	}
-	p.phase, p.askedNonces, p.isUnsettled = phaseFencing, s.latestNonces, false
+	p.phase, p.askedNonces = phaseFencing, s.latestNonces
 	m.persistVector(p)
 }
 

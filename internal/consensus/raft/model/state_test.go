@@ -28,9 +28,11 @@ const (
 	numberUnit = incarnation(16)
 	// unprovenNonceBit is set in the nonce of a process that does not count its own disk.
 	unprovenNonceBit = incarnation(8)
-	// replacementIncrement exceeds the attempts that any bounds allow.
-	replacementIncrement = 8 * numberUnit
+	// The two high bits of the number are the generation.
+	generationUnit = 4 * numberUnit
 )
+
+func (i incarnation) getGeneration() incarnation { return i - i%generationUnit }
 
 type vector [maxVoters]incarnation
 
@@ -98,6 +100,10 @@ type disk struct {
 	stored vector
 	// hasKnownLoss is true from the discovery of a loss or of a replacement until the voter is verified.
 	hasKnownLoss bool
+	// generation is the one that was assigned to this directory, unless isUnassigned.
+	generation   incarnation
+	isUnassigned bool
+	directoryID  uint8
 }
 
 // report is a reply to a fence.
@@ -108,11 +114,7 @@ type report struct {
 
 // recovery is the part of a process that has a meaning only until its fence is complete.
 type recovery struct {
-	isIntact bool
-	// isUnsettled defers the write of the peers' incarnations until the process takes part in a fence.
-	isUnsettled bool
-	// isSuperseded becomes disk.hasKnownLoss with that write.
-	isSuperseded    bool
+	isIntact        bool
 	confirmedVector vector
 	// askedNonces has the highest nonce of each name at the time of the ask.
 	askedNonces [maxVoters]uint8
@@ -132,6 +134,10 @@ type process struct {
 	matchIndexes [maxVoters]uint8
 	// isLost is known only to the checker. With isReplaced, it means only that another directory has fenced since.
 	isLost, isReplaced bool
+}
+
+func (p *process) ownsSlot() bool {
+	return !p.isUnassigned && p.known[p.name].getGeneration() == p.generation
 }
 
 func (p *process) isFenced() bool  { return p.phase >= phaseRestoring }
@@ -175,6 +181,10 @@ type state struct {
 	latestNonces [maxVoters]uint8
 	// usedFaults has one bit for each element of bounds.faults.
 	usedFaults, delayCount uint8
+	// assignedGenerations and assignedDirectories are the committed assignments.
+	assignedGenerations             vector
+	assignedDirectories             [maxVoters]uint8
+	assignmentCount, directoryCount uint8
 	ghostState
 }
 

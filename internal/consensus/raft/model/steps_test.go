@@ -11,10 +11,12 @@ const (
 	// faultRestart keeps the freshness marker.
 	faultRestart faultKind = iota
 	faultReboot
-	// faultChangeAddress is a restart with a marker and another advertised address.
+	// faultChangeAddress is a restart with an intact disk at another address.
 	faultChangeAddress
 	// faultAttest is a true --attest-not-restored.
 	faultAttest
+	// faultRebootAttested is a reboot that is attested before the first ask.
+	faultRebootAttested
 	faultSaveImage
 	// faultLoseDisk is a reboot from the saved image, or with an empty disk if none was saved. It leaves no evidence.
 	faultLoseDisk
@@ -22,10 +24,13 @@ const (
 	faultDuplicate
 	// faultReplace starts a second process under the name, with a disk that it knows to be empty.
 	faultReplace
+	// faultWipe is a reboot with a disk that the process knows to be empty.
+	faultWipe
 )
 
 var faultDescriptions = [...]string{
-	"restarts", "reboots", "restarts at another address", "is attested", "has its disk copied", "loses its disk", "gets a second process", "gets a replacement",
+	"restarts", "reboots", "restarts at another address", "is attested", "reboots and is attested",
+	"has its disk copied", "loses its disk", "gets a second process", "gets a replacement", "is wiped",
 }
 
 // fault happens at most once, at any moment, to any of its targets.
@@ -44,6 +49,8 @@ type bounds struct {
 	maxTerm, maxProposalIndex uint8
 	// maxIncarnationNumber bounds the attempts to fence. The first incarnation has number 0.
 	maxIncarnationNumber uint8
+	// maxAssignmentCount bounds the assignments, each to any learner.
+	maxAssignmentCount uint8
 	// maxDelayCount messages of delayedKinds arrive at any later time. Every other message arrives at once or never.
 	maxDelayCount uint8
 	delayedKinds  []messageKind
@@ -128,7 +135,15 @@ func (e *expander) expandLocalSteps(s *state, actor int) {
 			e.emitState(&e.next, step{actor: actor, action: action})
 		}
 	}
-	mayFence := uint8(p.known[p.name]%replacementIncrement/numberUnit) < e.maxIncarnationNumber
+	mayFence := p.ownsSlot() && uint8(p.known[p.name]%generationUnit/numberUnit) < e.maxIncarnationNumber
+	// An assignment needs no quorum here, so the search covers every moment at which a leader could commit it.
+	isAssigned := s.assignedDirectories[p.name] == p.directoryID && s.assignedGenerations[p.name] > p.generation
+	isLearner := p.phase == phaseAsking && !p.ownsSlot()
+	applyStep(isLearner && !isAssigned && s.assignmentCount < e.maxAssignmentCount, "is assigned the slot", func(p *process) { e.assignSlot(&e.next, p) })
+	applyStep(p.phase == phaseAsking && isAssigned, "stores its generation", func(p *process) { e.adoptAssignment(&e.next, p) })
+	applyStep(p.role == roleLeader && s.assignmentCount > 0, "applies the assignments", func(p *process) {
+		e.mergeVector(p, &message{from: p.name, known: s.assignedGenerations}, true)
+	})
 	applyStep(p.phase == phaseAsking && mayFence, "chooses an incarnation", func(p *process) { e.startFence(&e.next, p) })
 	applyStep((p.phase == phaseFencing || p.phase == phaseRestoring) && mayFence, "times out", (*process).startAsking)
 	applyStep(p.phase == phaseAsking && !p.isIntact && !p.log.hasPrefix(s.committed), "copies a committed batch", func(p *process) {
@@ -163,15 +178,30 @@ func (m *model) applyFault(s *state, p *process, kind faultKind) (isPossible boo
 		m.startProcess(s, p, false)
 	case faultChangeAddress:
 		m.startProcess(s, p, false)
-		p.isIntact, p.isUnsettled = true, false
+		s.directoryCount++
+		p.isUnassigned, p.directoryID = true, s.directoryCount
 		return hasMarker
 	case faultAttest:
-		p.isIntact, p.isUnsettled = true, false
-		m.persistVector(p)
-		return !p.isFenced() && !p.hasKnownLoss && !p.isSuperseded && (!p.isLost || p.isReplaced)
+		p.isIntact = true
+		return !p.isFenced() && !p.hasKnownLoss && p.ownsSlot() && (!p.isLost || p.isReplaced)
+	case faultRebootAttested:
+		m.startProcess(s, p, false)
+		p.isIntact = true
+		return hasMarker && !p.isLost
 	case faultSaveImage:
 		s.image, s.imageName = p.disk, p.name
-	case faultLoseDisk, faultDuplicate, faultReplace:
+	case faultReplace, faultWipe:
+		name := p.name
+		if !m.mayLoseDisk(s, name) {
+			return false
+		}
+		if kind == faultReplace {
+			p = &s.processes[maxVoters]
+		}
+		s.directoryCount++
+		*p = process{name: name, isLost: true, disk: disk{hasKnownLoss: true, isUnassigned: true, directoryID: s.directoryCount}}
+		m.startProcess(s, p, false)
+	case faultLoseDisk, faultDuplicate:
 		if !m.mayLoseDisk(s, p.name) || s.image != (disk{}) && s.imageName != p.name {
 			return false
 		}
@@ -180,7 +210,7 @@ func (m *model) applyFault(s *state, p *process, kind faultKind) (isPossible boo
 			p.name = name
 		}
 		p.disk, p.isLost, s.image, s.imageName = s.image, true, disk{}, 0
-		p.hasKnownLoss, p.isReplaced = p.hasKnownLoss || kind == faultReplace, false
+		p.isReplaced = false
 		m.startProcess(s, p, false)
 	}
 	return true
@@ -190,7 +220,7 @@ func (m *model) startProcess(s *state, p *process, hasMarker bool) {
 	s.latestNonces[p.name]++
 	*p = process{disk: p.disk, name: p.name, nonce: s.latestNonces[p.name], known: p.stored, phase: phaseVerified, isLost: p.isLost, isReplaced: p.isReplaced}
 	if !hasMarker && m.hasRule(ruleRecoverWithoutMarker) {
-		p.phase, p.isUnsettled = phaseAsking, true
+		p.phase = phaseAsking
 	}
 }
 
