@@ -54,8 +54,12 @@ func (r *queryRunner) startQuery(request clientproto.Request) {
 		serve = r.serveElections
 	case clientproto.KindTransfer:
 		serve = r.serveTransfer
+	case clientproto.KindAssignVoter:
+		serve = r.serveAssignment
 	case clientproto.KindAttest:
 		serve = r.serveAttestation
+	case clientproto.KindClusterCommand:
+		serve = r.serveClusterCommand
 	case clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		group, serve = &r.finds, r.serveCursorRequest
 	case clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics:
@@ -102,6 +106,17 @@ func (r *queryRunner) serveAttestation(request *clientproto.Request) error {
 	return nil
 }
 
+func (r *queryRunner) serveClusterCommand(request *clientproto.Request) error {
+	if err := r.conn.Grant().AuthorizeAttestation(); err != nil {
+		return err
+	}
+	if err := r.server.backend.RunClusterCommand(r.ctx, *request.ClusterCommand); err != nil {
+		return err
+	}
+	r.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: request.ID})
+	return nil
+}
+
 func (r *queryRunner) serveTransfer(request *clientproto.Request) error {
 	if err := r.conn.Grant().RequireLease(); err != nil {
 		return err
@@ -109,6 +124,19 @@ func (r *queryRunner) serveTransfer(request *clientproto.Request) error {
 	leader, err := r.server.backend.TransferLeadership(r.ctx, request.Successor)
 	if err == nil {
 		r.sendDocument(request.ID, leader)
+	}
+	return err
+}
+
+func (r *queryRunner) serveAssignment(request *clientproto.Request) error {
+	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout)
+	defer cancel()
+	if err := r.conn.Grant().RequireLease(); err != nil {
+		return err
+	}
+	progress, err := r.server.backend.AssignVoter(ctx, *request.Assignment)
+	if err == nil {
+		r.sendDocument(request.ID, progress)
 	}
 	return err
 }

@@ -19,6 +19,8 @@ import (
 type Config struct {
 	Role service.Role
 	Name string
+	// ClusterID is the only cluster that the member joins. It may be zero on a voter, whose data directory has the ID.
+	ClusterID event.ClusterID
 	// ListenAddress is the host:port of the native protocol (TCP) and of gossip (UDP).
 	ListenAddress string
 	// AdvertiseAddress is where other members reach ListenAddress.
@@ -41,6 +43,10 @@ type Config struct {
 	PrepareRuntimeDirectory func() error
 	// Voters is the voter set, on voters only.
 	Voters []service.Endpoint
+	// FindVoterProcess is uplink.ClientConfig.FindVoterProcess. The voter role sets it.
+	FindVoterProcess func(name string) (nonce uint64, isFound bool)
+	// SkipsDirectoryCheck makes a voter trust the ID in its data directory although the file's inode has changed.
+	SkipsDirectoryCheck bool
 	// JoinAddresses are members to join through, on followers and gateways.
 	JoinAddresses []string
 

@@ -48,12 +48,13 @@ func TestListEndpointsPrefersGossipToTheConfiguredVoters(t *testing.T) {
 func TestFollowerRefusesAppendsAndAttestations(t *testing.T) {
 	config := makeVoterConfig()
 	config.Role, config.Voters, config.JoinAddresses = service.RoleFollower, nil, []string{"127.0.0.1:1"}
+	config.ClusterID = event.ClusterID{1}
 	backend := openHost(t, config).newBackend(Role{})
 	var appendError error
 	backend.Append(event.Append{}, time.Now(), func(_ event.Receipt, err error) { appendError = err })
 	requireErrorText(t, appendError, "invalid_request: b is a follower")
 	requireErrorText(t, appendError, "to a gateway or a voter")
-	if err := backend.Attest(service.AttestTakeover); !errors.Is(err, problem.InvalidRequest) {
+	if err := backend.Attest(service.AttestNotRestored); !errors.Is(err, problem.InvalidRequest) {
 		t.Errorf("Attest returned %v, expected invalid_request", err)
 	}
 }

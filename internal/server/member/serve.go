@@ -31,8 +31,12 @@ type Role struct {
 	AddCursorStatus func(*service.Status)
 	// Recoverer is nil except on voters.
 	Recoverer service.Recoverer
+	// ClusterCommander is nil except on voters.
+	ClusterCommander service.ClusterCommander
 	// Transferrer is nil except on voters.
 	Transferrer service.LeadershipTransferrer
+	// Assigner is nil except on voters.
+	Assigner service.VoterAssigner
 	// ListElectionEvents is nil except on voters.
 	ListElectionEvents func() []service.ElectionEvent
 	// ReadCachePosition is nil except on followers. It is called at most once, before a voter is dialed.

@@ -8,6 +8,8 @@ import (
 
 // Joining.
 const (
+	// clusterIDSurveyTimeout is how long a member without a cluster ID asks --join for theirs, before it exits.
+	clusterIDSurveyTimeout = 2 * time.Second
 	// seedGracePeriod is how long the other seeds may take once the first has answered.
 	seedGracePeriod = 500 * time.Millisecond
 	// seedElectionTimeout is how long a member waits for seeds that are silent or name no voter, if they outnumber those that do.
@@ -44,8 +46,8 @@ const (
 	maxListedPeers = 5
 )
 
-// addressStoreInterval is how often a voter checks whether the voters' IP addresses differ from those in its runtime directory.
+// addressStoreInterval is how often a voter checks whether the voters' IP addresses differ from those in its data directory.
 const addressStoreInterval = 500 * time.Millisecond
 
-// maxStoredAddressAge covers a restart. In a longer stop, the other voters can move, and a copy can take their IP addresses.
-const maxStoredAddressAge = 30 * time.Second
+// listenLookupTimeout is how long a member with a stored listen address waits for the name server.
+const listenLookupTimeout = time.Second
