@@ -17,7 +17,8 @@ import (
 type Resolver struct {
 	// System performs the lookups. It is immutable, and nil means net.DefaultResolver.
 	System *net.Resolver
-	// StoredIPs is immutable. It has addresses from an earlier process, which serve until a lookup succeeds.
+	// StoredIPs is immutable. It has addresses from an earlier process, which serve if the first lookup fails or
+	// outlasts storedAddressDelay, until one succeeds.
 	StoredIPs map[string][]netip.Addr
 
 	mutex sync.Mutex
@@ -28,6 +29,8 @@ type Resolver struct {
 type hostRecord struct {
 	// ips is empty until a lookup succeeds, except for a host in StoredIPs. It is replaced, and never modified.
 	ips []netip.Addr
+	// creationTime is when the host was first needed.
+	creationTime time.Time
 	// err and endTime describe the last lookup that ended.
 	err     error
 	endTime time.Time
@@ -94,11 +97,17 @@ func (r *Resolver) GetIPs(host string) ([]netip.Addr, error) {
 
 // resolveHost starts a lookup, and waits for it only if no address is known. lookupDone is closed at its end.
 func (r *Resolver) resolveHost(ctx context.Context, host string) (ips []netip.Addr, lookupDone <-chan struct{}, err error) {
-	if ips, lookupDone = r.refreshHost(host); len(ips) > 0 {
+	ips, lookupDone, delay := r.refreshHost(host)
+	if len(ips) > 0 && delay <= 0 {
 		return ips, lookupDone, nil
+	}
+	var useStored <-chan time.Time
+	if len(ips) > 0 {
+		useStored = time.After(delay)
 	}
 	select {
 	case <-lookupDone:
+	case <-useStored:
 	case <-ctx.Done():
 		return nil, nil, &net.DNSError{Name: host, Err: "no answer yet: " + ctx.Err().Error(), UnwrapErr: ctx.Err(), IsTimeout: true}
 	}
@@ -108,12 +117,16 @@ func (r *Resolver) resolveHost(ctx context.Context, host string) (ips []netip.Ad
 	return nil, nil, cmp.Or(err, error(&net.DNSError{Name: host, Err: "no address"}))
 }
 
-func (r *Resolver) refreshHost(host string) (knownIPs []netip.Addr, lookupDone <-chan struct{}) {
+// refreshHost returns a positive delay while knownIPs are stored ones, and the first lookup may still answer in time.
+func (r *Resolver) refreshHost(host string) (knownIPs []netip.Addr, lookupDone <-chan struct{}, delay time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record := r.findRecordLocked(host)
 	r.startLookupLocked(host, record)
-	return record.ips, record.lookupDone
+	if record.endTime.IsZero() {
+		delay = storedAddressDelay - time.Since(record.creationTime)
+	}
+	return record.ips, record.lookupDone, delay
 }
 
 func (r *Resolver) getResult(host string) ([]netip.Addr, error) {
@@ -133,7 +146,7 @@ func (r *Resolver) findRecordLocked(host string) *hostRecord {
 		if len(r.hosts) >= maxHostCount {
 			r.evictRecordLocked()
 		}
-		r.hosts[host] = &hostRecord{ips: r.StoredIPs[host]}
+		r.hosts[host] = &hostRecord{ips: r.StoredIPs[host], creationTime: time.Now()}
 	}
 	return r.hosts[host]
 }

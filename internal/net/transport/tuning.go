@@ -63,3 +63,6 @@ const (
 	// would otherwise encrypt each large batch for one voter after another.
 	inlineEncryptionBytes = 32 << 10
 )
+
+// storedAddressDelay lets a working name server answer before the IP addresses of an earlier process are dialed.
+const storedAddressDelay = 250 * time.Millisecond

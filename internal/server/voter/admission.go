@@ -55,6 +55,8 @@ type peerProcess struct {
 	table       assignmentTable
 	// dialedAddress is empty if the process dialed this voter.
 	dialedAddress string
+	// isMutual is used in mesh.reached. It is true once that process has also dialed this voter.
+	isMutual bool
 }
 
 // admitProcess is the exchange that precedes the Raft messages of a connection.

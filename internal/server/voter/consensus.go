@@ -231,7 +231,7 @@ func (c *consensus) runClock(ctx context.Context) {
 func (c *consensus) handleMessage(conn *transport.Conn, peer *peerProcess, message *raft.Message) (isAccepted bool) {
 	c.applyInput(func(now clock.Instant) {
 		c.mesh.requestConn = conn
-		if isAccepted = c.mesh.isAcceptedLocked(peer); !isAccepted {
+		if isAccepted = c.mesh.isAcceptedLocked(peer, message); !isAccepted {
 			c.replica.StepUndialed(now, message)
 			return
 		}

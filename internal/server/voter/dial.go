@@ -55,8 +55,6 @@ func (m *mesh) useOutbound(ctx context.Context, slot raft.VoterID, lane lane, di
 	defer m.updatePeerLane(slot, lane, func(route *peerLane) { route.outbound = nil })
 	if lane == lanePathCheck {
 		go sendPathChecks(ctx, dialed.conn)
-	} else if lane == laneControl {
-		m.host.Uplink.RefreshVoters()
 	}
 	err := m.receiveMessages(dialed.conn, dialed.peer)
 	if lane == laneControl && ctx.Err() == nil {
@@ -74,7 +72,10 @@ func (m *mesh) attachOutbound(slot raft.VoterID, lane lane, dialed dialedConn) (
 	}
 	route := &m.peers[slot][lane]
 	route.outbound, route.process, route.attachedAt, route.mismatch = dialed.conn, dialed.peer, time.Now(), nil
+	wasMutual := m.reached[slot].isMutual && m.reached[slot].nonce == dialed.peer.nonce
 	m.reached[slot] = *dialed.peer
+	m.reached[slot].isMutual = wasMutual
+	m.updateMutualLocked(slot)
 	c.features.observeVoter(slot, dialed.conn.Version())
 	c.node.Paths.SetChecked(slot, true)
 	m.refreshRoutesLocked()

@@ -168,8 +168,8 @@ func (m *mesh) serveConn(conn *transport.Conn) {
 	c.mutex.Lock()
 	m.inboundPeers[conn] = peer
 	m.requestRedial(peer.slot)
+	m.updateMutualLocked(peer.slot)
 	c.mutex.Unlock()
-	m.host.Uplink.RefreshVoters()
 	_ = m.receiveMessages(conn, peer)
 	c.mutex.Lock()
 	delete(m.inboundPeers, conn)
@@ -221,16 +221,16 @@ func (m *mesh) receiveMessages(conn *transport.Conn, peer *peerProcess) error {
 	}
 }
 
-// receiveAuxiliaryFrame takes measurements only from the process that this voter accepts for the slot.
+// receiveAuxiliaryFrame takes measurements only from the process at the slot's address.
 func (m *mesh) receiveAuxiliaryFrame(conn *transport.Conn, peer *peerProcess, frame transport.Frame) error {
 	c := m.consensus
 	c.mutex.Lock()
-	isAccepted := m.isAcceptedLocked(peer)
+	isReached := m.isReachedLocked(peer)
 	c.mutex.Unlock()
 	switch {
-	case !isAccepted && frame.Kind == framePathCheck:
+	case !isReached && frame.Kind == framePathCheck:
 		return conn.Send(framePathCheckReply)
-	case !isAccepted || frame.Kind == frameVersion3Voters:
+	case !isReached || frame.Kind == frameVersion3Voters:
 		return nil
 	case frame.Kind == frameWallTime:
 		return c.wallClocks.receiveReading(peer.slot, frame.Payload)

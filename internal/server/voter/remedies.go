@@ -122,13 +122,19 @@ func (c *consensus) addWaitReasonLocked(status *service.Status) {
 		status.Warnings = append(status.Warnings, warning)
 		return
 	}
+	oneWayNames := c.mesh.listOneWayPeersLocked()
+	if len(oneWayNames) > 0 && !c.node.Summary.IsInert {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%s answer, but their dials of %s do not reach this process; "+
+			"check that address in DNS and in the firewalls, and whether another process has it", strings.Join(oneWayNames, ", "), c.mesh.host.Config.AdvertiseAddress))
+	}
 	var absentIDs []raft.VoterID
 	for _, id := range missing {
-		if status.WaitingFor = append(status.WaitingFor, c.getName(id)); c.mesh.peers[id][laneControl].mismatch == nil {
+		status.WaitingFor = append(status.WaitingFor, c.getName(id))
+		if c.mesh.peers[id][laneControl].mismatch == nil && !slices.Contains(oneWayNames, c.getName(id)) {
 			absentIDs = append(absentIDs, id)
 		}
 	}
-	// A voter with a mismatch is running already, and has its own warning below.
+	// A voter with a mismatch is running already, and has its own warning.
 	if remedy, exists := c.findRemedyLocked(waitReason); exists && (len(absentIDs) > 0 || len(missing) == 0) {
 		status.AcceptedAttestation = remedy.attestation
 		status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, absentIDs))

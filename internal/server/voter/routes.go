@@ -69,14 +69,33 @@ func (m *mesh) isSlotProcessLocked(slot raft.VoterID, peer *peerProcess) bool {
 	return name == "" || name == peer.Name
 }
 
-// isAcceptedLocked reports whether the messages of peer count for its slot. A process of wire.Version3 states no nonce,
-// so its name must suffice.
-func (m *mesh) isAcceptedLocked(peer *peerProcess) bool {
+// isReachedLocked reports whether peer is the process at its slot's address. One of wire.Version3 states no nonce, so its name must suffice.
+func (m *mesh) isReachedLocked(peer *peerProcess) bool {
 	if peer.slot == raft.NoVoter || peer.slot == m.self {
 		return false
 	}
 	reached := &m.reached[peer.slot]
 	return peer.nonce == 0 || peer.nonce == reached.nonce && m.isSlotProcessLocked(peer.slot, reached)
+}
+
+// isAcceptedLocked reports whether message counts for its slot. Its sender must also have dialed this voter, unless it states
+// that this slot is elsewhere. Otherwise:
+//
+//  1. A stale IP address leads this voter to a voter of a clone, which has the same host names.
+//  2. That voter answers with the clone's incarnations, which supersede every voter here.
+func (m *mesh) isAcceptedLocked(peer *peerProcess, message *raft.Message) bool {
+	return m.isReachedLocked(peer) &&
+		(peer.nonce == 0 || m.reached[peer.slot].isMutual || message.Vector[m.self].Address != m.host.Config.AdvertiseAddress)
+}
+
+// updateMutualLocked follows each new connection with a process of slot.
+func (m *mesh) updateMutualLocked(slot raft.VoterID) {
+	for _, peer := range m.inboundPeers {
+		if peer.slot == slot && slot != raft.NoVoter && peer.nonce == m.reached[slot].nonce && m.reached[slot].Name != "" {
+			m.reached[slot].isMutual = true
+			m.host.Uplink.RefreshVoters()
+		}
+	}
 }
 
 // refreshRoutesLocked follows each tick. It ends the outbound connections to processes that have lost their slots.
@@ -132,14 +151,15 @@ func (m *mesh) mayBeStaleLocked(slot raft.VoterID, route *peerLane) bool {
 	if time.Since(route.attachedAt) < raft.PauseTimeout {
 		return false
 	}
-	isMutual, hasRival := false, false
+	if !m.reached[slot].isMutual && m.host.Dialer.Resolver.HasMoved(route.process.dialedAddress, route.outbound.GetRemoteIP()) {
+		return true
+	}
 	for _, peer := range m.inboundPeers {
-		if peer.slot == slot && peer.Address == route.process.Address {
-			isMutual, hasRival = isMutual || peer.nonce == route.process.nonce, hasRival || peer.nonce != route.process.nonce
+		if peer.slot == slot && peer.Address == route.process.Address && peer.nonce != route.process.nonce {
+			return !m.consensus.replica.IsHeard(slot)
 		}
 	}
-	return hasRival && !m.consensus.replica.IsHeard(slot) ||
-		!isMutual && m.host.Dialer.Resolver.HasMoved(route.process.dialedAddress, route.outbound.GetRemoteIP())
+	return false
 }
 
 // findVoterProcess implements member.Config.FindVoterProcess. A voter forwards its clients' requests only to a process that accepts
@@ -150,12 +170,23 @@ func (m *mesh) findVoterProcess(name string) (nonce uint64, isFound bool) {
 	if name == m.host.Config.Name {
 		return m.nonce, !m.consensus.node.Summary.IsInert
 	}
-	for _, peer := range m.inboundPeers {
-		if peer.Name == name && m.isAcceptedLocked(peer) && m.peers[peer.slot][laneControl].outbound != nil {
-			return peer.nonce, true
+	for slot := range m.consensus.voterCount {
+		if reached := &m.reached[slot]; reached.Name == name && reached.isMutual && m.isReachedLocked(reached) {
+			return reached.nonce, true
 		}
 	}
 	return 0, false
+}
+
+// listOneWayPeersLocked returns the voters that answer this one, but have not dialed it.
+func (m *mesh) listOneWayPeersLocked() (names []string) {
+	for slot := range m.consensus.voterCount {
+		route := &m.peers[slot][laneControl]
+		if route.outbound != nil && !m.reached[slot].isMutual && time.Since(route.attachedAt) > dialTimeout {
+			names = append(names, route.process.Name)
+		}
+	}
+	return names
 }
 
 // listLearnersLocked returns the connected processes that need `quorlog voters assign` to become voters.

@@ -1,12 +1,12 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: a copy runs at other addresses, and both clusters commit. All of production reboots, and voter-3 to voter-5 get the copy's directories by mistake.
+"""Steps: a clone runs at the same addresses, and both clusters commit. All of production reboots, and voter-3 to voter-5 get the copy's directories by mistake.
 Two seconds after all five answer, the operator runs `recover --attest-not-restored`.
 Expected: the voters report the conflict, and refuse the attestation. CONTROL=1 waits 5 s instead."""
-import shutil
 import signal
 import time
 
-from harness import IS_CONTROL, Cluster, expect, list_states, poll_until, run_case, start_members, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, clone_directory, expect, list_states, poll_until, run_case, start_members, stop_members, wait_until
+from lib_clone import run_drill
 from lib_known import get_requested_attestation, run_recover
 
 
@@ -14,16 +14,11 @@ def check_attestation_is_refused():
     cluster = Cluster().start_until_ready()
     voters = cluster.voters
     acknowledged = voters[0].append_events("first", 3)
-    stop_members(voters, signal.SIGTERM)
-    shutil.copytree("production", "copy")
-    copy = Cluster("copy")
-    copy.start_until_ready().voters[0].append_events("copy", 3)
-    stop_members(copy.voters, signal.SIGTERM)
+    copy = run_drill(cluster, 3)
     acknowledged |= cluster.start_until_ready().voters[0].append_events("second", 3)
     stop_members(voters, signal.SIGTERM)
     for voter, source in zip(voters[2:], copy.voters[2:]):
-        shutil.rmtree(voter.data_directory)
-        shutil.copytree(source.data_directory, voter.data_directory)
+        clone_directory(source.data_directory, voter.data_directory)
     for voter in voters:
         voter.replace_runtime_directory()
     start_members(voters)

@@ -19,9 +19,7 @@ def check_payments_survive():
     for _ in range(0 if IS_CONTROL else 2):
         start_until_incarnation_is_written(a)
         cut_power([a])
-    replacement = cluster.create_replacement(a)
-    replacement.start_process()
-    wait_until(lambda: replacement.get_status().get("state") == "replica", "the replacement to be a replica")
+    replacement = cluster.replace_voter(a)
     acknowledged |= b.append_events("after-replacement", 5)
     time.sleep(1)
     stop_members([d, e])

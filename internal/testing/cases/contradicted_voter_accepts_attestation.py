@@ -1,29 +1,25 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: all five directories are copied, and the copy appends. Production appends payments with A, B and C. All hosts but B reboot, C with the copy's directory.
+"""Steps: a clone of all five directories runs at the same addresses, and appends. Production appends payments with A, B and C. All hosts but B reboot, C with the copy's directory.
 The operator gives C --attest-not-restored, stops it, and then attests the others.
 Expected: C, whose log conflicts with the commits of A, refuses (docs/safety.md, Attestations). Once it has stopped, the others accept and resume.
 Control: C gets no attestation."""
 import time
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, poll_until, run_case, run_command, start_members, stop_members, wait_until
-from lib_known import copy_directory, create_cold_copy, cut_power, describe_warnings, get_requested_attestation, run_recover
+from harness import IS_CONTROL, Cluster, clone_directory, expect, poll_until, run_case, start_members, wait_until
+from lib_clone import run_drill
+from lib_known import cut_power, describe_warnings, get_requested_attestation, run_recover
 
 
 def check_attestation_is_refused():
     cluster = Cluster().start_until_ready()
     a, b, c, d, e = cluster.voters
     acknowledged = a.append_events("before", 5)
-    time.sleep(1)
-    copy = create_cold_copy(cluster).start_until_ready()
-    for _ in range(4):
-        run_command(QUORLOG, "transfer-leader", "--servers", copy.servers, "--timeout", "3s")
-    copy.voters[0].append_events("load-test", 30)
-    stop_members(copy.voters)
+    copy = run_drill(cluster, 30, transfer_count=4)
     start_members([a, b, c])
     acknowledged |= a.append_events("payment", 10)
     time.sleep(0.5)
     cut_power(cluster.voters)
-    copy_directory(copy.voters[2].data_directory, c.data_directory)
+    clone_directory(copy.voters[2].data_directory, c.data_directory)
     start_members([a, c, d, e])
     wait_until(lambda: any("has committed other events" in warning for warning in c.get_status().get("warnings") or []), "C to find the conflict")
     if not IS_CONTROL:

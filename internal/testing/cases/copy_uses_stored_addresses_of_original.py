@@ -1,17 +1,16 @@
 #!/usr/bin/env -S python3 -B
 """Steps: voters advertise host names. As on Debian and Ubuntu, each machine's /etc/hosts maps its own name to a loopback address.
 The directories of three voters are copied to a rehearsal environment, whose names resolve only to the three copies. The operator attests there and appends.
-Expected: the copies never contact production, whose voters keep serving its own events only.
+Expected: production's voters accept no copy, and keep serving its own events only.
 STOPPED_COUNT=3 stops the three originals first. LAGGING=1 also lets only those three acknowledge five events.
-CONTROL=1 deletes `resolved-addresses`, which once caused that, from the copies."""
+CONTROL=1 deletes the stored IP addresses from the copies."""
 import os
-import shutil
 import signal
 import time
 from pathlib import Path
 
 from harness import (IS_CONTROL, QUORLOG, Cluster, expect, list_states, list_warnings, poll_until, run_case, run_command, start_members,
-                     stop_members, wait_until, are_ready)
+                     stop_members, wait_until, are_ready, clone_directory)
 
 OWN_NAME_IP = "127.0.0.2"  # Debian uses 127.0.1.1, which the harness allocates.
 
@@ -38,9 +37,9 @@ def check_production_is_unaffected():
     time.sleep(2)
     for original, copy in zip(production.voters, copies):
         stop_members([original], signal.SIGTERM)
-        shutil.copytree(original.data_directory, copy.data_directory)
+        clone_directory(original.data_directory, copy.data_directory)
         if IS_CONTROL:
-            (copy.data_directory / "resolved-addresses").unlink(missing_ok=True)
+            (copy.data_directory / "addresses").unlink(missing_ok=True)
         original.start_process()
         wait_until(lambda: are_ready(production.voters), "production to be ready")
     acknowledged |= production.find_leader().append_events("after", 5)

@@ -3,14 +3,29 @@
 All five voters run, and four have intact disks.
 Expected: with one lost disk, the cluster resumes without an operator, and has every acknowledged event.
 Control: C keeps its disk."""
-from harness import Cluster, expect, list_states, run_case
-from lib_known import describe_warnings
-from lib_takeover import reboot_with_one_rollback
+import time
+
+from harness import IS_CONTROL, Cluster, clone_directory, expect, list_states, run_case, start_members, stop_members, wait_until
+from lib_known import cut_power, describe_warnings
 
 
 def check_cluster_resumes():
     cluster = Cluster().start_until_ready()
-    acknowledged, (a, b, *_) = reboot_with_one_rollback(cluster)
+    a = cluster.find_leader()
+    b, c, d, e = [voter for voter in cluster.voters if voter is not a]
+    acknowledged = a.append_events("before", 5)
+    time.sleep(0.5)
+    cut_power([c])
+    clone_directory(c.data_directory, "image")
+    c.start_process()
+    wait_until(c.is_ready, "C to recover")
+    stop_members([d, e, a])
+    a.start_process()
+    acknowledged |= b.append_events("payment", 5)
+    cut_power(cluster.voters)
+    if not IS_CONTROL:
+        clone_directory("image", c.data_directory)
+    start_members(cluster.voters)
     expect(b.try_append(40), f"all five voters run and one disk is lost, but no append is acknowledged within 40 s; states: {list_states(cluster.voters)}; "
                              f"warnings of the intact A and B: {describe_warnings([a, b])}")
     b.expect_events(acknowledged, "after the cluster resumed")

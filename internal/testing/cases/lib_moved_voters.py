@@ -1,10 +1,9 @@
-"""A cluster with host names whose voters move while voter-1 is absent, and whose copy takes their former IP addresses."""
-import shutil
+"""A cluster with host names whose voters move while voter-1 is absent, and whose block-level clone takes their former IP addresses."""
 import signal
 import time
 from pathlib import Path
 
-from harness import (QUORLOG, Cluster, NameServer, allocate_ip, are_ready, expect, list_states, list_warnings, poll_until, run_command, start_members,
+from harness import (QUORLOG, Cluster, NameServer, allocate_ip, are_ready, clone_directory, expect, list_states, list_warnings, poll_until, start_members,
                      stop_members, wait_until)
 
 
@@ -21,19 +20,18 @@ class MovingCluster:
         stop_members(self.others, signal.SIGTERM)
         executable = Path("quorlog-rehearsal").resolve()
         for voter, copy in zip(self.others, self.copies):
-            shutil.copytree(voter.data_directory, copy.data_directory)
+            clone_directory(voter.data_directory, copy.data_directory)
             copy.ip, voter.ip, copy.executable = voter.ip, allocate_ip(), executable
             self.name_server.ips[f"{voter.name}.log.test"] = voter.ip
+        namesake = self.rehearsal.voters[0]
+        clone_directory(self.absent_voter.data_directory, namesake.data_directory)
+        namesake.executable = executable
         Path("hosts").write_text("".join(f"{copy.ip} {copy.name}.log.test\n" for copy in self.rehearsal.voters))
         executable.write_text(f"#!/bin/sh\nexec unshare --mount sh -c 'mount --bind hosts /etc/hosts && exec {QUORLOG} \"$@\"' sh \"$@\"\n")
         executable.chmod(0o755)
-        start_members(self.others + self.copies)
+        start_members(self.others + self.rehearsal.voters)
         wait_until(lambda: are_ready(self.others), "production to be ready")
-
-        def attest_copies():
-            run_command(executable, "recover", "--servers", ",".join(f"{copy.ip}:7400" for copy in self.copies), "--attest-not-restored")
-            return are_ready(self.copies)
-        wait_until(attest_copies, "the copies to be ready")
+        wait_until(lambda: are_ready(self.copies), "the copies to be ready")
         self.copies[0].append_events("rehearsal", 3)
         self.others[0].append_events("production", 3)
         stop_members(self.others, signal.SIGTERM)

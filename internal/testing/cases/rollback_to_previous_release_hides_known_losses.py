@@ -7,8 +7,8 @@ Control: v0.3.0 runs in place of the current release, and so writes the markers.
 import os
 import signal
 
-from harness import IS_CONTROL, QUORLOG, Cluster, are_ready, expect, list_states, list_warnings, run_case, start_members, stop_members, wait_until
-from lib_known import copy_directory, set_voter_count
+from harness import IS_CONTROL, QUORLOG, Cluster, are_ready, clone_directory, expect, list_states, list_warnings, run_case, start_members, stop_members, wait_until
+from lib_known import set_voter_count
 
 PREVIOUS_RELEASE = "781a785"
 PREVIOUS_EXECUTABLE = f"bin/quorlog-{PREVIOUS_RELEASE}"
@@ -23,7 +23,7 @@ def check_known_losses_stop_cluster():
     gateway.append_events("before", 5)
     stop_members(voters, signal.SIGTERM)
     for voter in voters:
-        copy_directory(voter.data_directory, f"images/{voter.name}")
+        clone_directory(voter.data_directory, f"images/{voter.name}")
         voter.replace_runtime_directory()
         voter.executable = PREVIOUS_EXECUTABLE if IS_CONTROL else QUORLOG
     start_members(voters)
@@ -31,7 +31,7 @@ def check_known_losses_stop_cluster():
     payments = gateway.append_events("payment", 20)
     stop_members(cluster.members, signal.SIGTERM)
     for voter in voters:
-        copy_directory(f"images/{voter.name}", voter.data_directory)
+        clone_directory(f"images/{voter.name}", voter.data_directory)
         voter.executable = PREVIOUS_EXECUTABLE
     start_members(voters)
     receipt = voters[0].try_append(10, "after-rollback")

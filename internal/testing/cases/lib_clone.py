@@ -1,0 +1,27 @@
+"""Block-level clones of a cluster. A copy at other addresses never runs, so these run at the addresses of the stopped original."""
+import signal
+
+from harness import Cluster, clone_directory, start_members, stop_members
+
+
+def create_clone(cluster, name="clone", voter_flags=()):
+    """Return a cluster with images of the idle or stopped voters of cluster, at their addresses. No process starts."""
+    clone = Cluster(name, voter_flags)
+    for original, cloned in zip(cluster.voters, clone.voters):
+        clone_directory(original.data_directory, cloned.data_directory)
+        cloned.ip = original.ip
+    return clone
+
+
+def run_drill(cluster, event_count=20, transfer_count=0):
+    """Stop cluster, let a clone append event_count events, and return that clone after it has stopped. The voters keep their markers."""
+    stop_members(cluster.voters, signal.SIGTERM)
+    clone = create_clone(cluster).start_until_ready()
+    for _ in range(transfer_count):
+        leader = clone.find_leader()
+        stop_members([leader], signal.SIGTERM)
+        start_members([leader])
+        clone.voters[0].append_events(f"term-{leader.process.pid}", 1)
+    clone.voters[0].append_events("drill", event_count)
+    stop_members(clone.voters, signal.SIGTERM)
+    return clone
