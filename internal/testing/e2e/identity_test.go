@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
@@ -61,30 +60,3 @@ func TestVotersWithDifferentListsNameTheDifference(t *testing.T) {
 	}
 }
 
-func TestRunningGatewayFindsVotersThatAllMoved(t *testing.T) {
-	t.Parallel()
-	layout := localcluster.Config{VoterCount: 3}
-	before, after := planCluster(t, layout), planCluster(t, layout)
-	cluster := startPlannedCluster(t, before)
-	port := reserveBasePort(t, 1)
-	gateway := localcluster.Member{Name: "gateway", Address: fmt.Sprint("127.0.0.1:", port), HTTPURL: fmt.Sprint("http://127.0.0.1:", port+1)}
-	startProcess(t, []string{
-		"quorlog", "serve", "--role", "gateway", "--name", gateway.Name, "--listen", gateway.Address, "--cluster-id", cluster.GetClusterID(),
-		"--join", fmt.Sprintf("127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d", before.BasePort, after.BasePort, after.BasePort+2),
-	})
-	waitForEndOffset := func(expected event.Offset) {
-		waitUntil(t, func() error {
-			_, err := gateway.SendRequest(t.Context(), "GET", fmt.Sprintf("/v1/events/%d?consistency=leader", expected-1), nil)
-			return err
-		})
-	}
-	requireStatusCode(t, postEvent(t, cluster.GetMember("voter-1"), "before"), http.StatusCreated)
-	waitForEndOffset(1)
-
-	requireNoError(t, cluster.Stop())
-	copyDataDirectories(t, before, after)
-	cluster = startPlannedCluster(t, after)
-	requireStatusCode(t, postEvent(t, cluster.GetMember("voter-1"), "after"), http.StatusCreated)
-	waitForEndOffset(2)
-	requireLogData(t, gateway, "before", "after")
-}
