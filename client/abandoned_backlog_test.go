@@ -80,7 +80,7 @@ func TestLateReceiptAnswersOnlyOneIdenticalRetry(t *testing.T) {
 			for round := range 2 {
 				receiptCount := 0
 				for i := range abandonedCallCount {
-					receipt, err := cluster.AppendAfter(t.Context(), strconv.Itoa(i), retry.after, retry.event)
+					receipt, err := cluster.AppendAfterAny(t.Context(), strconv.Itoa(i), retry.after, retry.event)
 					if expected := (client.Receipt{Offset: client.Offset(i), Count: 1, Duplicate: true}); err != nil {
 						expectError(t, err, client.ErrForbidden)
 					} else if receiptCount++; receipt != expected {
@@ -109,7 +109,7 @@ func TestCancelledDependentsRefuseNoCall(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var calls sync.WaitGroup
 	for i := range abandonedCallCount {
-		calls.Go(func() { _, _ = cluster.AppendAfter(ctx, strconv.Itoa(i), "missing", scan) })
+		calls.Go(func() { _, _ = cluster.AppendAfterAny(ctx, strconv.Itoa(i), "missing", scan) })
 		t.Cleanup(<-held)
 	}
 	cancel()

@@ -18,13 +18,13 @@ import (
 // An error matches either [ErrRefused] or [ErrOutcomeUnknown]. Cancelling ctx stops the wait
 // and the retries, but does not withdraw an attempt that was sent.
 func (c *Client) Append(ctx context.Context, requestID string, events ...Event) (Receipt, error) {
-	return c.AppendAfter(ctx, requestID, "", events...)
+	return c.AppendAfterAny(ctx, requestID, "", events...)
 }
 
-// AppendAfter is [Client.Append] on the condition that the request ID after, unless it is empty,
+// AppendAfterAny is [Client.Append] on the condition that the request ID after, unless it is empty,
 // precedes this append in the log. Otherwise it fails with [ErrPredecessorMissing]. Any events under
-// that ID suffice, so check the result of your own append first, or use a [Producer].
-func (c *Client) AppendAfter(ctx context.Context, requestID, after string, events ...Event) (Receipt, error) {
+// that ID suffice, even another writer's. To depend on your own, check the result of that append first, or use a [Producer].
+func (c *Client) AppendAfterAny(ctx context.Context, requestID, after string, events ...Event) (Receipt, error) {
 	request, err := event.NewAppend(requestID, after, events...)
 	if err != nil {
 		return Receipt{}, newAppendError(requestID, false, err)
@@ -40,7 +40,7 @@ func (c *Client) AppendAfter(ctx context.Context, requestID, after string, event
 	return receipt, err
 }
 
-// appendCall is the state of one call of AppendAfter.
+// appendCall is the state of one call of AppendAfterAny.
 type appendCall struct {
 	request event.Append
 	changed notify.Signal

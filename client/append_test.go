@@ -55,7 +55,7 @@ func TestPermanentErrorsMatchTheirCode(t *testing.T) {
 	expectError(t, err, client.ErrRefused, client.ErrInvalidRequest)
 	_, err = cluster.Append(t.Context(), "b", client.Event{Data: make([]byte, client.MaxEventBytes+1)})
 	expectError(t, err, client.ErrRefused, client.ErrTooLarge)
-	_, err = cluster.AppendAfter(t.Context(), "b", "absent", scan)
+	_, err = cluster.AppendAfterAny(t.Context(), "b", "absent", scan)
 	expectError(t, err, client.ErrRefused, client.ErrPredecessorMissing)
 	_, err = cluster.FindRequest(t.Context(), "b")
 	expectError(t, err, client.ErrNotFound)

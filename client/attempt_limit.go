@@ -23,7 +23,7 @@ const (
 
 var errTooManyAttempts = fmt.Errorf("%w: too many of this client's appends are unanswered for another to finish in time; retry later, or use a longer deadline", ErrOverloaded)
 
-// attemptLimit stops new attempts of [Client.AppendAfter] behind expired ones. Without it, a backlog that is retried with short deadlines
+// attemptLimit stops new attempts of [Client.AppendAfterAny] behind expired ones. Without it, a backlog that is retried with short deadlines
 // sustains itself: its attempts expire in the send queue, or in the queue for the session's mutex, which each reply needs too.
 // The limit has no mutex and no queue of its own. A refused attempt waits for the retryBudget.
 // An attempt weighs 1 from its deadline until its result, and otherwise nothing, because a long queue may still be fast.

@@ -15,8 +15,9 @@ import (
 
 // ProducerConfig configures a [Producer]. The zero value is valid.
 type ProducerConfig struct {
-	// After, unless empty, is a request ID that must precede the producer's first append.
-	After string
+	// AfterAny, unless empty, is a request ID that must precede the producer's first append. Any events under that ID
+	// suffice, even another writer's. To depend on your own, repeat that append as the producer's first.
+	AfterAny string
 	// MaxPendingBytes bounds the appends that await their result, each counted as its size plus
 	// 512 bytes. A larger append is sent alone. Zero or less selects DefaultMaxPendingBytes.
 	MaxPendingBytes int
@@ -76,7 +77,7 @@ func (c *Client) NewProducer(config ProducerConfig) *Producer {
 		maxPendingBytes: int64(config.MaxPendingBytes),
 		capacity:        semaphore.NewWeighted(int64(config.MaxPendingBytes)),
 		wake:            notify.NewSignal(),
-		lastRequestID:   config.After,
+		lastRequestID:   config.AfterAny,
 		nextPosition:    chain.Position{ChainID: chain.NewID()},
 	}
 	producer.ctx, producer.cancel = context.WithCancel(c.ctx)

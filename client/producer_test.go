@@ -90,7 +90,7 @@ func TestPermanentFailureStopsTheProducer(t *testing.T) {
 
 func TestProducerFailsWhenItsPredecessorIsMissing(t *testing.T) {
 	cluster := newClient(t, client.Config{Timeout: time.Hour}, startServer(t, servicetest.NewLog().NewBackend()).address)
-	producer := cluster.NewProducer(client.ProducerConfig{After: "absent"})
+	producer := cluster.NewProducer(client.ProducerConfig{AfterAny: "absent"})
 	expectError(t, producer.Append(t.Context(), "a", nil, scan), nil)
 	expectError(t, producer.Close(t.Context()), client.ErrRefused, client.ErrPredecessorMissing)
 }

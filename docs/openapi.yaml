@@ -399,7 +399,7 @@ components:
     min_end_offset:
       name: min_end_offset
       in: query
-      description: Answer only once the member has the events before this offset.
+      description: Answer only once the member has the events before this offset. A follower read with it needs no quorum.
       schema: {$ref: "#/components/schemas/Offset"}
     cluster_id:
       name: cluster_id
@@ -409,8 +409,10 @@ components:
     if_version:
       name: if_version
       in: query
-      description: Answer 412 unless the cursor has this version. 0 means that it must not exist.
-      schema: {type: integer, format: int64, minimum: 0}
+      description: >-
+        Answer 412 unless the cursor has this version. 0 means that it must not exist, and any means no condition.
+        A write with neither this parameter nor a version in its body gets 428.
+      schema: {type: string, pattern: "^([0-9]+|any)$"}
 
   schemas:
     Offset: {type: integer, format: int64, minimum: 0}
@@ -426,7 +428,9 @@ components:
       required: [request_id, events]
       properties:
         request_id: {$ref: "#/components/schemas/RequestID"}
-        after: {type: string, nullable: true, description: A request ID that must precede this append in the log}
+        after: {type: string, nullable: true, description: "The request ID of an earlier line of this request, which must get a receipt first"}
+        after_any: {type: string, nullable: true, description: "Instead of after, a request ID that must be in the log first, with any events"}
+        expect_stored: {type: boolean, description: "Store nothing, and get a receipt only once this append is in the log with these events."}
         events: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/NewEvent"}}
     NewEvent:
       type: object

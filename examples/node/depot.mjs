@@ -29,7 +29,9 @@ async function* convertScans(backlogPath) {
     if (scan.id !== requestId) [previousId, requestId] = [requestId, scan.id];
     // A retry must repeat the same bytes, so the data is the line itself.
     const event = { topic: "parcel-scans", key_text: scan.parcel, headers: [{ name: "status", value_text: scan.status }], data_text: line };
-    appends.push({ request_id: requestId, after: previousId, events: [event] });
+    // `after` names only lines of the same request. The previous request has its receipts before this one is sent.
+    const after = appends.findLast((earlier) => earlier.request_id === previousId)?.request_id;
+    appends.push({ request_id: requestId, after, events: [event] });
     byteCount += Buffer.byteLength(JSON.stringify(appends.at(-1)));
     if (byteCount >= BYTES_PER_REQUEST) {
       yield appends;

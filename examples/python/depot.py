@@ -38,6 +38,9 @@ def group_appends(appends):
     """Yield a list of appends for each request."""
     group, byte_count = [], 0
     for append in appends:
+        # `after` names only lines of the same request. The previous request has its receipts before this one is sent.
+        if not any(earlier["request_id"] == append["after"] for earlier in reversed(group)):
+            append["after"] = None
         group.append(append)
         byte_count += len(json.dumps(append))
         if byte_count >= BYTES_PER_REQUEST:

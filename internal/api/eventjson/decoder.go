@@ -25,27 +25,42 @@ var errTooManyEvents = problem.Errorf(problem.TooLarge, "the append has over %d 
 type AppendDecoder struct {
 	payload []byte
 	object  struct {
-		RequestID string     `json:"request_id"`
-		After     string     `json:"after"`
-		Events    eventArray `json:"events"`
+		RequestID        string     `json:"request_id"`
+		After            string     `json:"after"`
+		AfterAny         string     `json:"after_any"`
+		IsExpectedStored bool       `json:"expect_stored"`
+		Events           eventArray `json:"events"`
 	}
 }
 
+// AppendLine is a line of POST /v1/appends.
+type AppendLine struct {
+	event.Append
+	// AcceptsAnyPredecessor is true if After is from after_any, and so may name an append outside the request.
+	AcceptsAnyPredecessor bool
+	// IsExpectedStored is true if the line only compares its events with those that its request ID has in the log.
+	IsExpectedStored bool
+}
+
 // DecodeAppend returns a valid append that shares no memory with line or d. Its errors are *problem.Error.
-func (d *AppendDecoder) DecodeAppend(line []byte) (event.Append, error) {
+func (d *AppendDecoder) DecodeAppend(line []byte) (AppendLine, error) {
 	object, events := &d.object, &d.object.Events
 	object.RequestID, object.After, events.eventCount, events.err = "", "", 0, nil
+	object.AfterAny, object.IsExpectedStored = "", false
 	events.payload.Reset(d.payload[:0])
 	if err := unmarshalLine(line, object, AppendSyntax); err != nil {
-		return event.Append{}, err
+		return AppendLine{}, err
+	}
+	if object.After != "" && object.AfterAny != "" {
+		return AppendLine{}, problem.Errorf(problem.InvalidRequest, "after and after_any are both set; give one of them")
 	}
 	d.payload = events.payload.FinishPayload()
-	request := event.Append{RequestID: object.RequestID, After: object.After, EventCount: events.eventCount, Payload: d.payload}
+	request := event.Append{RequestID: object.RequestID, After: cmp.Or(object.After, object.AfterAny), EventCount: events.eventCount, Payload: d.payload}
 	if err := cmp.Or(events.err, event.ValidateRequestID("request_id", request.RequestID), event.CheckUnreserved(request.RequestID), request.Validate()); err != nil {
-		return event.Append{}, err
+		return AppendLine{}, err
 	}
 	request.Payload = bytes.Clone(request.Payload)
-	return request, nil
+	return AppendLine{Append: request, AcceptsAnyPredecessor: object.AfterAny != "", IsExpectedStored: object.IsExpectedStored}, nil
 }
 
 // eventArray encodes each event as soon as it is decoded, because the decoded events of a whole

@@ -18,7 +18,14 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-const cursorPathPrefix = "/v1/cursors/"
+const (
+	cursorPathPrefix = "/v1/cursors/"
+	// anyVersion is the if_version of a write without a condition.
+	anyVersion = "any"
+)
+
+var errVersionRequired = &problem.Error{Code: problem.InvalidRequest, Detail: "the write has no version, so it could overwrite a later one after a delay in the network; " +
+	"add if_version=N with the version that you last read or wrote, or 0 for a new cursor, or accept that with if_version=any"}
 
 func (h *handler) serveCursors(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	ctx, cancel := newBackendContext(request)
@@ -48,6 +55,10 @@ func (h *handler) serveCursorWrite(response http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
+	if write.ExpectedVersion == nil && query.Get("if_version") != anyVersion {
+		writeProblem(response, request, http.StatusPreconditionRequired, errVersionRequired)
+		return nil
+	}
 	ctx, cancel := newBackendContext(request)
 	defer cancel()
 	// This follows the start of the timeout, so that one of the two covers any pause.
@@ -74,11 +85,6 @@ func (h *handler) serveCursorWrite(response http.ResponseWriter, request *http.R
 // ignored one would overwrite another client's position.
 func parseCursorWrite(request *http.Request, query url.Values) (service.CursorWrite, error) {
 	write := service.CursorWrite{Name: strings.TrimPrefix(request.URL.Path, cursorPathPrefix), IsDeletion: request.Method == http.MethodDelete}
-	for _, name := range [...]string{"If-Match", "If-None-Match", "If-Unmodified-Since"} {
-		if request.Header[name] != nil {
-			return write, problem.Errorf(problem.InvalidRequest, "the %s header is not supported; use if_version=N, with 0 for a cursor that must not exist", name)
-		}
-	}
 	body, err := readCursorBody(request.Body, write.IsDeletion)
 	if err != nil {
 		return write, err
@@ -89,10 +95,12 @@ func parseCursorWrite(request *http.Request, query url.Values) (service.CursorWr
 	if write.ExpectedVersion, write.Owner = body.Version, body.Owner; !write.IsDeletion {
 		write.NextOffset = *body.NextOffset
 	}
-	if query.Has("if_version") {
-		version, err := parseOffset("if_version", query.Get("if_version"))
+	if value := query.Get("if_version"); value == anyVersion && body.Version != nil {
+		return write, problem.Errorf(problem.InvalidRequest, "version is %d in the body and if_version is any; give one of them", *body.Version)
+	} else if query.Has("if_version") && value != anyVersion {
+		version, err := parseOffset("if_version", value)
 		if err != nil {
-			return write, err
+			return write, newParameterError("if_version", value, "the cursor's version, 0 for a new cursor, or any")
 		}
 		if body.Version != nil && *body.Version != event.Index(version) {
 			return write, problem.Errorf(problem.InvalidRequest, "version is %d in the body and if_version is %d; give one of them", *body.Version, version)

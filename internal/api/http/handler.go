@@ -73,6 +73,9 @@ func (h *handler) dispatchRequest(response http.ResponseWriter, request *http.Re
 		// Authorization takes up to auth.StartupTimeout in a new process.
 		request = deductFromTimeout(request, time.Since(arrivalTime))
 	}
+	if err := checkPreconditions(request); err != nil {
+		return err
+	}
 	if dashboard.HasPath(request.URL.Path) {
 		// The page reads its own query string, and links from other tools add parameters to it.
 		return selected.serve(h, response, request, nil)

@@ -86,10 +86,10 @@ func (h *handler) submitLines(pipeline *linePipeline, lines []decodedLine) {
 		case line.err != nil:
 			pipeline.addRefusal(problem.Convert(line.err, problem.InvalidRequest), line.statedIDs...)
 		case i+1 < len(lines):
-			pipeline.addAppend(line.request, lines[i+1].request.After == line.request.RequestID)
+			pipeline.addAppend(&lines[i], lines[i+1].request.After == line.request.RequestID)
 		default:
 			// The next line has not arrived. A wrong guess costs a commit or a resend.
-			pipeline.addAppend(line.request, pipeline.hasDependentLine)
+			pipeline.addAppend(&lines[i], pipeline.hasDependentLine)
 		}
 	}
 	// Only the first group can have been received before the authorization.

@@ -65,13 +65,13 @@ func TestInvalidLineAffectsOnlyItself(t *testing.T) {
 		`{"Request_ID":"x"}`:                  "unknown",
 		`{"request_id":"x","request_id":"y"}`: "duplicate",
 		`{"request_id":"x","events":[{}]}`:    "no data",
-		`{"request_id":"x","events":[{"data":"text!"}]}`:           "base64",
-		`{"request_id":"x","events":[{"data":[1]}]}`:               "/events/0/data",
-		`{"request_id":"x","events":[{"data":"","headers":[{}]}]}`: "header 0",
-		`{"request_id":"x","events":[{"data":""}]} {}`:             "not valid JSON",
-		`{"request_id":"x","after":"z","events":[{"data":""}]}`:    "predecessor_missing",
-		strings.Repeat("x", maxLineBytes+1):                        "too_large",
-		`{"events":[` + strings.Repeat("{},", 600_000):             "too_large",
+		`{"request_id":"x","events":[{"data":"text!"}]}`:            "base64",
+		`{"request_id":"x","events":[{"data":[1]}]}`:                "/events/0/data",
+		`{"request_id":"x","events":[{"data":"","headers":[{}]}]}`:  "header 0",
+		`{"request_id":"x","events":[{"data":""}]} {}`:              "not valid JSON",
+		`{"request_id":"x","after_any":"z","events":[{"data":""}]}`: "predecessor_missing",
+		strings.Repeat("x", maxLineBytes+1):                         "too_large",
+		`{"events":[` + strings.Repeat("{},", 600_000):              "too_large",
 	} {
 		log := servicetest.NewLog()
 		response := startServer(t, log.NewBackend()).sendRequest("POST", "/v1/appends", formatLine("a")+line+"\n"+formatLine("b"))
@@ -96,7 +96,7 @@ func TestLineAfterAFailedLineIsRefusedAlthoughItsRequestIDIsStored(t *testing.T)
 			log := servicetest.NewLog()
 			server := startServer(t, log.NewBackend())
 			expectLines(t, server.sendRequest("POST", "/v1/appends", formatLine("used")+formatLine("old")), `"offset":0`, `"offset":1`)
-			body := test.line + "\n" + formatLine(`a","after":"used`) + formatLine(`b","after":"old`) + formatLine(`c","after":"used`) +
+			body := test.line + "\n" + formatLine(`a","after":"used`) + formatLine(`b","after_any":"old`) + formatLine(`c","after":"used`) +
 				formatLine("used") + formatLine(`d","after":"used`)
 			expectLines(t, server.sendRequest("POST", "/v1/appends", body), test.code, "predecessor_missing", `"offset":2`, "predecessor_missing", `"offset":0`, `"offset":3`)
 			expectRequestIDs(t, log, "used", "old", "b", "d")
@@ -160,7 +160,7 @@ func TestLinesKeepOrderWhenTheLeaderReordersThem(t *testing.T) {
 			body.WriteString(line + formatLine(requestIDs[i-3]))
 			expected = append(expected, `"duplicate":true`)
 		case 10:
-			body.WriteString(line + formatLine(`orphan","after":"absent`))
+			body.WriteString(line + formatLine(`orphan","after_any":"absent`))
 			expected = append(expected, "predecessor_missing")
 		case 12:
 			body.WriteString(formatLine(requestIDs[i] + `","after":"` + requestIDs[i-1]))

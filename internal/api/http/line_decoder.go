@@ -68,7 +68,9 @@ func (r *lineReader) appendFragment(fragment []byte) {
 
 type decodedLine struct {
 	request event.Append
-	err     error
+	// These two are those of eventjson.AppendLine.
+	acceptsAnyPredecessor, isExpectedStored bool
+	err                                     error
 	// statedIDs is set with err.
 	statedIDs []string
 }
@@ -77,8 +79,9 @@ type decodedLine struct {
 func (r *lineReader) decodeGroup() (group []decodedLine) {
 	const maxGroupLines = 512
 	for line := r.readLine(); line != nil; line = r.readLine() {
-		var decoded decodedLine
-		if decoded.request, decoded.err = decodeLine(line, r.decoders); decoded.err != nil {
+		parsed, err := decodeLine(line, r.decoders)
+		decoded := decodedLine{request: parsed.Append, acceptsAnyPredecessor: parsed.AcceptsAnyPredecessor, isExpectedStored: parsed.IsExpectedStored, err: err}
+		if err != nil {
 			decoded.statedIDs = findStatedIDs(line)
 		}
 		if group = append(group, decoded); len(group) == maxGroupLines || !r.hasBufferedLine() {
@@ -96,9 +99,9 @@ func (r *lineReader) hasBufferedLine() bool {
 
 var appendDecoderPool = sync.Pool{New: func() any { return new(eventjson.AppendDecoder) }}
 
-func decodeLine(line []byte, decoders budget.DecoderSlots) (event.Append, error) {
+func decodeLine(line []byte, decoders budget.DecoderSlots) (eventjson.AppendLine, error) {
 	if len(line) > maxLineBytes {
-		return event.Append{}, errLineTooLong
+		return eventjson.AppendLine{}, errLineTooLong
 	}
 	if len(line) >= budget.UnreservedBytes {
 		decoders.Acquire()

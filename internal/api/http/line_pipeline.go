@@ -25,9 +25,9 @@ var errPredecessorLineFailed = &problem.Error{
 
 type pendingLine struct {
 	*pendingAppend
-	// request is as the client wrote it, or zero for a line that was not decoded.
+	// request is as the client wrote it, or zero for a line from addRefusal.
 	request event.Append
-	// statedIDs holds the request IDs of a line that was not decoded.
+	// statedIDs holds the request IDs of a line that was refused without a request.
 	statedIDs []string
 	// hasDependent is true if the next line may name this one in `after`. A conflict then ends the chain.
 	hasDependent bool
@@ -59,6 +59,8 @@ type linePipeline struct {
 	lastAbsentID   string
 	// failedIDs covers the lines that have left the window.
 	failedIDs failedIDs
+	// recentIDs includes the lines in the window.
+	recentIDs recentIDs
 	// hasDependentLine is true once a line had an `after`.
 	hasDependentLine bool
 	// collectedCount counts the lines that have left the window since the last resend.
@@ -79,7 +81,7 @@ func newLinePipeline(backend service.Backend, timeout time.Duration) *linePipeli
 }
 
 func (p *linePipeline) getHeldBytes() int {
-	return p.windowBytes + len(p.window)*lineOverheadBytes + cap(p.results.encoder.Buffer) + p.failedIDs.getByteCount()
+	return p.windowBytes + len(p.window)*lineOverheadBytes + cap(p.results.encoder.Buffer) + p.failedIDs.getByteCount() + p.recentIDs.getByteCount()
 }
 
 // isFull reports whether all further lines must be refused. Their request IDs are not recorded.
@@ -89,7 +91,13 @@ func (p *linePipeline) isFull() bool {
 }
 
 // addAppend blocks until the window has room for another line.
-func (p *linePipeline) addAppend(request event.Append, hasDependent bool) {
+func (p *linePipeline) addAppend(line *decodedLine, hasDependent bool) {
+	request := line.request
+	if failure := p.checkDependencies(line); failure != nil {
+		p.addRefusal(failure, request.RequestID)
+		return
+	}
+	p.recentIDs.add(request.RequestID)
 	// A repeated request ID could become its own `after`. A finished line starts no successor,
 	// because the leader may not know that it was refused, or may have forgotten its chain.
 	_, isRepeat := p.windowIDs[request.RequestID]
@@ -110,6 +118,9 @@ func (p *linePipeline) addRefusal(failure *problem.Error, statedIDs ...string) {
 	// A later `after` must refer to this line, and not to one with the same request ID in the chain.
 	if slices.Contains(statedIDs, p.last.request.RequestID) {
 		p.collectResults(0)
+	}
+	for _, requestID := range statedIDs {
+		p.recentIDs.add(requestID)
 	}
 	line := newRefusedLine(event.Append{}, failure)
 	line.statedIDs = statedIDs

@@ -13,7 +13,7 @@ import (
 )
 
 // needsEndConfirmation reports whether page may be shorter than what its reader got from another
-// member. A reader that sets consistency or min_end_offset has chosen its own bound on the lag.
+// member. A reader that sets min_end_offset has stated what it has seen.
 func needsEndConfirmation(query url.Values, request service.ReadRequest, page service.Page) bool {
 	return !hasLagBound(query) && isEndUnconfirmed(request, page)
 }
@@ -29,7 +29,7 @@ func isEndUnconfirmed(request service.ReadRequest, page service.Page) bool {
 }
 
 func hasLagBound(query url.Values) bool {
-	return query.Has("consistency") || query.Has("min_end_offset")
+	return query.Has("min_end_offset")
 }
 
 // endConfirmer returns an empty page with the end of the leader's log, as of a time after the request began.
@@ -43,7 +43,7 @@ func (h *handler) newEndConfirmer(ctx context.Context, query url.Values, request
 		defer cancel()
 		return h.backend.Read(ctx, service.ReadRequest{From: math.MaxInt64, Limit: 1, Consistency: service.ConsistencyLeader})
 	})
-	if request.Filter.Key != nil && request.Wait == 0 && !hasLagBound(query) {
+	if request.Filter.Key != nil && request.Wait == 0 && request.Consistency != service.ConsistencyLeader && !hasLagBound(query) {
 		go func() { _, _ = confirmEnd() }() // A later call gets the result.
 	}
 	return confirmEnd
@@ -55,7 +55,7 @@ func (h *handler) confirmPageEnd(ctx context.Context, pages *readbudget.Reader, 
 	defer cancel()
 	confirmed, err := confirmEnd()
 	if err != nil {
-		return service.Page{}, problem.Errorf(problem.Lagging, "%s; consistency=follower accepts a page that may lag", problem.Convert(err, problem.Lagging).Detail)
+		return service.Page{}, problem.Errorf(problem.Lagging, "%s; to accept a page that may lag, pass the highest next_offset that you have seen as min_end_offset, or 0", problem.Convert(err, problem.Lagging).Detail)
 	}
 	if confirmed.EndOffset <= page.NextOffset {
 		return page, nil

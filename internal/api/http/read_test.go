@@ -151,17 +151,17 @@ func TestPlainPageThatReachesTheEndOfAFollowerIsConfirmed(t *testing.T) {
 	partitioned := startServer(t, service.Backend{Reader: reader})
 	for query, expected := range map[string]int{
 		"from=0": 20, "from=5&wait=1s": 20, "limit=15": 15, "since=2027-01-01T00:00:02Z": 20, "key_prefix=none&limit=10": 20,
-		"limit=10": 10, "limit=4": 4, "consistency=follower": 10, "min_end_offset=0": 10,
+		"limit=10": 10, "limit=4": 4, "consistency=follower": 20, "min_end_offset=0": 10,
 	} {
 		suffix, target := fmt.Sprintf(`"next_offset":%d}`+"\n", expected), "/v1/events?"+query
-		if query == "consistency=follower" || query == "min_end_offset=0" {
+		if query == "min_end_offset=0" {
 			suffix = strings.Replace(suffix, "}", `,"end_unconfirmed":true}`, 1)
 		}
 		if body := connected.getTarget(target).readBody(200); !strings.HasSuffix(body, suffix) {
 			t.Errorf("%s: the page is %s, expected the suffix %s", query, body, suffix)
 		}
 		if expected > 10 {
-			partitioned.getTarget(target).expectProblem(503, problem.Lagging, "consistency=follower")
+			partitioned.getTarget(target).expectProblem(503, problem.Lagging, "min_end_offset")
 		} else {
 			partitioned.getTarget(target).readBody(200)
 		}

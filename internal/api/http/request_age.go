@@ -20,7 +20,7 @@ func checkCursorWriteDelay(requestCtx context.Context) error {
 	conn, _ := requestCtx.Value(connKey{}).(net.Conn)
 	authorizationTime := service.DefaultTimeout - getTimeout(requestCtx)
 	if delay := getReceiveIdleTime(conn) - authorizationTime; delay > maxCursorWriteDelay {
-		return problem.Errorf(problem.Overloaded, "the write waited %s in this member and could overwrite a later one; repeat it, or add if_version", delay.Round(time.Millisecond))
+		return problem.Errorf(problem.Overloaded, "the write waited %s in this member and could overwrite a later one; repeat it, or give its version as if_version", delay.Round(time.Millisecond))
 	}
 	return nil
 }

@@ -58,7 +58,7 @@ func TestTimeoutIncludesTheWaitForRevocations(t *testing.T) {
 		"receipt":      {"GET", "/v1/requests/a", ""},
 		"get cursor":   {"GET", "/v1/cursors/a", ""},
 		"list cursors": {"GET", "/v1/cursors", ""},
-		"write cursor": {"PUT", "/v1/cursors/a", `{"next_offset":0}`},
+		"write cursor": {"PUT", "/v1/cursors/a?if_version=0", `{"next_offset":0}`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

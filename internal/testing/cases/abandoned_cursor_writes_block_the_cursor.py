@@ -19,7 +19,7 @@ def save_cursor_repeatedly(member, offsets, success_times):
     connection = member.create_connection(CLIENT_TIMEOUT_SECONDS)
     while True:
         with contextlib.suppress(OSError, http.client.HTTPException):
-            connection.request("PUT", "/v1/cursors/billing", b'{"next_offset": %d}' % (next(offsets) % EVENT_COUNT))
+            connection.request("PUT", "/v1/cursors/billing?if_version=any", b'{"next_offset": %d}' % (next(offsets) % EVENT_COUNT))
             response = connection.getresponse()
             response.read()
             if response.status == 200:

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """Steps: one default Go client appends 50 events a second to a healthy cluster, each with a deadline of 2 s. At 1 s, another caller of that client
-starts 200 AppendAfter calls whose predecessor was never sent, and cancels each after 200 ms.
+starts 200 AppendAfterAny calls whose predecessor was never sent, and cancels each after 200 ms.
 Expected: no independent append fails. With CONTROL=1 the dependent calls have a deadline of 200 ms instead."""
 from harness import IS_CONTROL, Cluster, expect, run_case
 from lib_mixed_callers import start_callers, wait_for_results

@@ -63,7 +63,7 @@ def check_production_is_unaffected():
     if os.environ.get("VERBOSE"):
         print(states, list_warnings(production.voters), list_warnings(copies), [voter.read_request_ids() for voter in production.voters[3:]], sep="\n")
     if os.environ.get("LAGGING"):
-        events = production.voters[4].get_json("/v1/events?consistency=follower&limit=100").get("events", [])
+        events = production.voters[4].get_json("/v1/events?consistency=follower&min_end_offset=0&limit=100").get("events", [])
         wrong = [(event["offset"], event["request_id"]) for event in events if acknowledged.get(event["offset"], event["request_id"]) != event["request_id"]]
         expect(not wrong, f"production's voter-5 serves {wrong}, where production acknowledged {[acknowledged[offset] for offset, _ in wrong]}; {states}")
     stop_members(copies)

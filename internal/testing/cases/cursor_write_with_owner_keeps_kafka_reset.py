@@ -30,7 +30,7 @@ def check_write_sets_offset():
     command = [KAFKA_PYTHON, "-c", CLIENT, cluster.gateways[0].kafka_address, f"{ADMIN_DIRECTORY}/ca.pem", token]
     run_required(*command, 1, -1)
     body = json.dumps({"next_offset": 1} | ({} if IS_CONTROL else {"owner": "billing"}))
-    require(send_http(cluster.voters[0], cluster.admin_token, "PUT", "/v1/cursors/invoices@payments:0", body)[0] == 200, "the PUT failed")
+    require(send_http(cluster.voters[0], cluster.admin_token, "PUT", "/v1/cursors/invoices@payments:0?if_version=any", body)[0] == 200, "the PUT failed")
     committed = run_required(*command).strip()
     expect(committed == "1", f"the committed offset is {committed}, expected 1; the CLI lists {run_required(QUORLOG, 'cursors', *flags)}")
     return "the committed offset is 1"

@@ -2,6 +2,7 @@
 """Steps: worker A has stored a settlement. Worker B pipelines two requests on one connection: a settlement with the same request ID and other data, and a payout
 whose `after` names that ID. B's settlement gets request_id_conflict.
 Expected, as within one request: B's payout is not stored, because the append that it depends on was refused.
+B then sends the payout behind a line with expect_stored, which must refuse it too, and A's payout is stored that way.
 Control: B sends both lines in one request."""
 import json
 import re
@@ -30,7 +31,12 @@ def check_dependent_is_refused():
     require(b"request_id_conflict" in responses, f"B's settlement got no conflict: {responses}")
     stored = list(gateway.read_request_ids().values())
     expect(stored == ["settle"], f"B's settlement got request_id_conflict, but the log holds {stored}")
-    return "the payout was not stored"
+    for worker in "BA":
+        settlement = {"request_id": "settle", "expect_stored": True, "events": [{"data_text": f"by {worker}"}]}
+        gateway.send_request("/v1/appends", "\n".join(map(json.dumps, [settlement, lines[1] | {"request_id": f"payout-{worker}"}])).encode())
+    stored = list(gateway.read_request_ids().values())
+    expect(stored == ["settle", "payout-A"], f"after both workers used expect_stored, the log holds {stored}")
+    return "only the payout of the worker whose settlement is stored was stored"
 
 
 run_case(check_dependent_is_refused)

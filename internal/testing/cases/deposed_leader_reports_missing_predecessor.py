@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """Steps: the leader and one gateway are cut off from the other members, which elect a leader. A Go client gets a receipt for "order" from the new leader.
-Afterwards another Go client calls AppendAfter("payment", "order") through the cut-off gateway, with a deadline of 400 ms.
+Afterwards another Go client calls AppendAfterAny("payment", "order") through the cut-off gateway, with a deadline of 400 ms.
 Expected: a receipt or a temporary error, and not the permanent ErrPredecessorMissing, because "order" was acknowledged before the call.
 Control: no member is cut off."""
 import subprocess

@@ -17,7 +17,7 @@ OPERATOR_GROUP_ID = 4242
 def save_cursor_repeatedly(member, name):
     connection = member.create_connection()
     while True:
-        connection.request("PUT", f"/v1/cursors/{name}", b'{"next_offset": 1}')
+        connection.request("PUT", f"/v1/cursors/{name}?if_version=any", b'{"next_offset": 1}')
         connection.getresponse().read()
 
 

@@ -52,7 +52,7 @@ def check_missing_predecessor_is_reported():
     delay_packets_to(cluster.voters, ROUND_TRIP_MS / 2)
     time.sleep(5)
     gateway.append_events("warm-up", 3)
-    line = {"request_id": "payment", "after": "order", "events": [{"data_text": "payment"}]}
+    line = {"request_id": "payment", "after_any": "order", "events": [{"data_text": "payment"}]}
     status_code, body = gateway.send_request("/v1/appends", json.dumps(line).encode())
     error_codes = [send_batch(socket.create_connection((gateway.ip, KAFKA_PORT)), 4, [b"c0", b"c1"]) for _ in range(3)]
     gateway.append_events("healthy", 1)

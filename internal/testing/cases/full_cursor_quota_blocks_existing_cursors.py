@@ -11,7 +11,7 @@ BILLING_NAMES = [f"billing@payments:{partition}" for partition in range(256)]
 
 
 def save_cursor(member, name, next_offset):
-    return send_http(member, "", "PUT", f"/v1/cursors/{name}", json.dumps({"next_offset": next_offset}))
+    return send_http(member, "", "PUT", f"/v1/cursors/{name}?if_version=any", json.dumps({"next_offset": next_offset}))
 
 
 def check_existing_cursors_advance():

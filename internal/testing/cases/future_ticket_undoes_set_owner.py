@@ -35,7 +35,7 @@ def check_owner_changes():
     def set_owner(owner):
         return cluster.run_admin_command("cursors", "set-owner", "invoices", owner).returncode == 0
 
-    require(send_http(gateway, token, "PUT", "/v1/cursors/invoices", '{"next_offset": 0}')[0] == 200, "contractor cannot create the cursor")
+    require(send_http(gateway, token, "PUT", "/v1/cursors/invoices?if_version=any", '{"next_offset": 0}')[0] == 200, "contractor cannot create the cursor")
     owners = []
     for _ in range(ROUND_COUNT):
         require(set_owner("contractor"), "set-owner failed without writers")

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """Steps: a gateway runs with --memory-limit 128MiB. One Go Client uploads 4 KB events with at most 1 MiB pending. After every 10th it also calls
-AppendAfter with 200 bytes, and the predecessor arrives 4 s later from another producer. All appends are valid, and there is no fault.
+AppendAfterAny with 200 bytes, and the predecessor arrives 4 s later from another producer. All appends are valid, and there is no fault.
 Expected: from 128 MiB up, a gateway stays within its memory limit even with full queues.
 With CONTROL=1 each predecessor arrives at once."""
 import json

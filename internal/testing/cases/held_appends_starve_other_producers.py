@@ -17,7 +17,7 @@ PLAIN_APPEND_COUNT = 15
 
 def send_dependent_appends(gateway, stop):
     for index in itertools.count(1):
-        line = {"request_id": f"depot-7/{index}", "after": f"depot-7/{index - 1}", "events": [{"data_text": "scan"}]}
+        line = {"request_id": f"depot-7/{index}", "after_any": f"depot-7/{index - 1}", "events": [{"data_text": "scan"}]}
         threading.Thread(target=gateway.send_request, args=("/v1/appends", json.dumps(line).encode()), daemon=True).start()
         if stop.wait(1 / REQUESTS_PER_SECOND):
             return

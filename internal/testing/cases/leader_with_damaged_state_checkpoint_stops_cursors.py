@@ -24,7 +24,7 @@ HEADERS = {}
 
 def send_cursor_request(member, method, body=None):
     with contextlib.closing(member.create_connection(10)) as connection:
-        connection.request(method, "/v1/cursors/billing", body, HEADERS)
+        connection.request(method, "/v1/cursors/billing" + "?if_version=any" * (method != "GET"), body, HEADERS)
         response = connection.getresponse()
         return response.status, response.read()
 

@@ -2,7 +2,7 @@
 import json
 import time
 
-from harness import IS_CONTROL, NATIVE_PORT, Cluster, drop_packets, run_required, wait_until
+from harness import NATIVE_PORT, Cluster, drop_packets, run_required, wait_until
 from lib_known import read_page
 
 
@@ -12,7 +12,7 @@ def list_local_ports(member):
     return [line.split()[3].rsplit(":", 1)[1] for line in lines if f"pid={member.process.pid}," in line]
 
 
-def read_from_isolated_follower():
+def read_from_isolated_follower(query):
     """Return the status code and the page of a follower read on a follower that was cut off at 10 of 20 events."""
     cluster = Cluster()
     healthy, isolated = cluster.add_member("follower", "follower-1"), cluster.add_member("follower", "follower-2")
@@ -23,5 +23,5 @@ def read_from_isolated_follower():
     cluster.voters[0].append_events("payment", 10)
     wait_until(lambda: len(read_page(healthy, "consistency=follower") or {}) == 20, "20 events on the healthy follower")
     time.sleep(6)
-    status_code, body = isolated.send_request("/v1/events?consistency=follower" + "&min_end_offset=20" * IS_CONTROL)
+    status_code, body = isolated.send_request(f"/v1/events?{query}")
     return status_code, json.loads(body)

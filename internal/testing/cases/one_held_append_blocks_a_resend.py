@@ -13,7 +13,7 @@ from harness import IS_CONTROL, Cluster, expect, require, run_case
 from lib_appends import upload_lines
 
 LINES = [{"request_id": f"depot-8/{index}", "events": [{"data_text": "scan"}]} for index in range(2000)]
-HELD_LINE = {"request_id": "depot-7/2", "after": "depot-7/1", "events": [{"data_text": "scan"}]}
+HELD_LINE = {"request_id": "depot-7/2", "after_any": "depot-7/1", "events": [{"data_text": "scan"}]}
 
 
 def measure_call(function, *arguments):

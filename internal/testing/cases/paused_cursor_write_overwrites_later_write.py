@@ -12,7 +12,7 @@ from harness import IS_CONTROL, Cluster, expect, require, run_case, signal_membe
 from lib_known import wait_until_paused
 
 
-def put_cursor(connection, next_offset, query=""):
+def put_cursor(connection, next_offset, query="?if_version=any"):
     with contextlib.suppress(TimeoutError):
         connection.request("PUT", f"/v1/cursors/billing{query}", json.dumps({"next_offset": next_offset}))
         return json.loads(connection.getresponse().read())
@@ -23,7 +23,7 @@ def check_cursor_stays():
     paused, healthy = cluster.add_member("gateway", "gateway-1"), cluster.add_member("gateway", "gateway-2")
     cluster.start_until_ready().voters[0].append_events("payment", 10)
     version = put_cursor(paused.create_connection(), 1)["version"]
-    query = f"?if_version={version}" if IS_CONTROL else ""
+    query = f"?if_version={version}" if IS_CONTROL else "?if_version=any"
     signal_members([paused], signal.SIGSTOP)
     wait_until_paused(paused.process)
     abandoned_connection = paused.create_connection(timeout_seconds=1)

@@ -16,7 +16,7 @@ def check_write_is_refused():
     connection = gateway.create_connection(30)
 
     def send_write():
-        connection.request("PUT", "/v1/cursors/billing", json.dumps({"next_offset": 0}), {"Authorization": f"Bearer {cluster.admin_token}"})
+        connection.request("PUT", "/v1/cursors/billing?if_version=any", json.dumps({"next_offset": 0}), {"Authorization": f"Bearer {cluster.admin_token}"})
 
     def receive_response():
         return json.loads(connection.getresponse().read())

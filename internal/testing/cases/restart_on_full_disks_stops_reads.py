@@ -22,7 +22,7 @@ while True:
 
 def write_cursor(server):
     with contextlib.suppress(OSError), contextlib.closing(server.create_connection()) as connection:
-        connection.request("PUT", "/v1/cursors/billing", '{"next_offset": 1}')
+        connection.request("PUT", "/v1/cursors/billing?if_version=any", '{"next_offset": 1}')
         return connection.getresponse().status == 200
 
 

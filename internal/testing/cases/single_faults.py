@@ -108,7 +108,7 @@ class SingleFaults(Run):
         probes = {"append": lambda: self.send_probe(member, "POST", "/v1/events", b"probe", {"Idempotency-Key": str(uuid.uuid4())}),
                   "newest": read_newest, "old": lambda: self.send_probe(member, "GET", f"/v1/events?from={rng.randrange(2000)}&limit=10"),
                   "key": lambda: self.send_probe(member, "GET", f"/v1/events?key=key-{rng.randrange(20000)}"),
-                  "cursor": lambda: self.send_probe(member, "PUT", "/v1/cursors/probe", b'{"next_offset":1}'), "ready": lambda: self.send_probe(member, "GET", "/readyz")}
+                  "cursor": lambda: self.send_probe(member, "PUT", "/v1/cursors/probe?if_version=any", b'{"next_offset":1}'), "ready": lambda: self.send_probe(member, "GET", "/readyz")}
         if member.role == "follower":
             del probes["append"]
         elif member.role == "voter":

@@ -81,7 +81,7 @@ func (s shortSession) sendNativeRequest() error {
 	case 1:
 		_, err = connection.Read(s.ctx, client.ReadRequest{From: unreachedOffset, Limit: 1, Wait: time.Minute})
 	case 2:
-		_, err = connection.AppendAfter(s.ctx, uuid.NewString(), uuid.NewString(), client.Event{})
+		_, err = connection.AppendAfterAny(s.ctx, uuid.NewString(), uuid.NewString(), client.Event{})
 	case 3:
 		for producer := connection.NewProducer(client.ProducerConfig{}); err == nil && notify.Sleep(s.ctx, time.Millisecond); {
 			err = producer.Append(s.ctx, uuid.NewString(), func(client.Receipt, error) {}, client.Event{})

@@ -18,12 +18,12 @@ func TestCursorBelongsToTheTokenNameThatCreatedIt(t *testing.T) {
 	t.Parallel()
 	c := startLimitsCluster(t)
 	billing, analytics := c.issueToken("create --name billing --scope read"), c.issueToken("create --name analytics --scope read")
-	const path = " /v1/cursors/invoices "
-	c.expectHTTPS("follower-1", billing, "PUT"+path+`{"next_offset":1}`, http.StatusOK, `"owner":"billing"`)
+	const path, writePath = " /v1/cursors/invoices ", " /v1/cursors/invoices?if_version=any "
+	c.expectHTTPS("follower-1", billing, "PUT"+writePath+`{"next_offset":1}`, http.StatusOK, `"owner":"billing"`)
 	requireNoError(t, c.Restart("voter-1"))
 	c.waitUntilReady()
 	for _, member := range c.ListMembers().ListNames() {
-		for _, request := range []string{"PUT" + path + `{"next_offset":0}`, "PUT" + path + `{"next_offset":0,"owner":"analytics"}`, "DELETE" + path} {
+		for _, request := range []string{"PUT" + writePath + `{"next_offset":0}`, "PUT" + writePath + `{"next_offset":0,"owner":"analytics"}`, "DELETE" + writePath} {
 			c.expectHTTPS(member, analytics, request, http.StatusForbidden, "belongs to the token name")
 		}
 		c.expectHTTPS(member, analytics, "GET"+path, http.StatusOK, `"next_offset":1`)
@@ -38,8 +38,8 @@ func TestCursorBelongsToTheTokenNameThatCreatedIt(t *testing.T) {
 	c.expectCommand(c.admin, "cursors set invoices 2", 0, "")
 	document := c.expectHTTPS("gateway-1", billing, "GET"+path, http.StatusOK, `"owner":"billing"`)
 	c.expectHTTPS("gateway-1", c.issueToken("renew billing"), "PUT"+path+document, http.StatusOK, `"next_offset":2`)
-	c.expectHTTPS("gateway-1", billing, "PUT"+path+`{"next_offset":0,"owner":""}`, http.StatusForbidden, "needs the scope admin")
-	c.expectHTTPS("gateway-1", c.admin, "PUT"+path+`{"next_offset":0,"owner":"a b"}`, http.StatusBadRequest, "owner is")
+	c.expectHTTPS("gateway-1", billing, "PUT"+writePath+`{"next_offset":0,"owner":""}`, http.StatusForbidden, "needs the scope admin")
+	c.expectHTTPS("gateway-1", c.admin, "PUT"+writePath+`{"next_offset":0,"owner":"a b"}`, http.StatusBadRequest, "owner is")
 
 	c.expectCommand(c.admin, "cursors set-owner invoices analytics", 0, "analytics")
 	c.expectCommand(billing, "cursors set invoices 3", 1, `belongs to the token name "analytics"`)
@@ -52,8 +52,8 @@ func TestCursorBelongsToTheTokenNameThatCreatedIt(t *testing.T) {
 func TestLimitedTokenUsesOnlyItsCursors(t *testing.T) {
 	t.Parallel()
 	c := startLimitsCluster(t)
-	c.expectHTTPS("gateway-1", c.admin, `PUT /v1/cursors/billing {"next_offset":1,"owner":""}`, http.StatusOK, "")
-	for _, request := range []string{"GET /v1/cursors/billing", "DELETE /v1/cursors/billing", `PUT /v1/cursors/billing {"next_offset":0}`, `PUT /v1/cursors/new {"next_offset":0}`} {
+	c.expectHTTPS("gateway-1", c.admin, `PUT /v1/cursors/billing?if_version=any {"next_offset":1,"owner":""}`, http.StatusOK, "")
+	for _, request := range []string{"GET /v1/cursors/billing", "DELETE /v1/cursors/billing?if_version=any", `PUT /v1/cursors/billing?if_version=any {"next_offset":0}`, `PUT /v1/cursors/new?if_version=any {"next_offset":0}`} {
 		c.expectHTTPS("gateway-1", c.tracking, request, http.StatusForbidden, "limited to cursors")
 	}
 	for _, command := range []string{"cursors set billing 0", "cursors delete billing", "tail --topic scans --cursor billing"} {

@@ -20,7 +20,7 @@ func startDashboardCluster(t *testing.T) testCluster {
 
 func putCursor(t *testing.T, member localcluster.Member, name string, nextOffset int) {
 	t.Helper()
-	reply := sendHTTP(t, http.MethodPut, member.HTTPURL+"/v1/cursors/"+url.PathEscape(name), "", fmt.Sprintf(`{"next_offset": %d}`, nextOffset))
+	reply := sendHTTP(t, http.MethodPut, member.HTTPURL+"/v1/cursors/"+url.PathEscape(name)+"?if_version=any", "", fmt.Sprintf(`{"next_offset": %d}`, nextOffset))
 	requireStatusCode(t, reply, http.StatusOK)
 }
 

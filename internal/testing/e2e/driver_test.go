@@ -138,7 +138,7 @@ func TestLeaderWithoutAMajorityConfirmsNoRead(t *testing.T) {
 	cluster := startPlannedCluster(t, planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 1, GatewayCount: 1}))
 	gateway := cluster.GetMember("gateway-1")
 	requireStatusCode(t, postEvent(t, gateway, "committed"), http.StatusCreated)
-	requireHTTPText(t, http.MethodPut, gateway.HTTPURL+"/v1/cursors/billing", `{"next_offset": 1}`, http.StatusOK, "next_offset")
+	requireHTTPText(t, http.MethodPut, gateway.HTTPURL+"/v1/cursors/billing?if_version=0", `{"next_offset": 1}`, http.StatusOK, "next_offset")
 	leader, replicas := cluster.findLeader()
 	requireNoError(t, cluster.Pause(replicas...))
 	requireNoError(t, cluster.WaitUntilPaused(newWaitContext(t), replicas...))

@@ -93,7 +93,7 @@ func appendEveryKindOfData(t *testing.T, cluster kafkaCluster, name string) {
 		_, err := cluster.native.Append(ctx, name+":"+requestID, events...)
 		requireNoError(t, err)
 	}
-	receipt, err := cluster.native.AppendAfter(ctx, name+":after", name+":plain", client.Event{Data: []byte("after")})
+	receipt, err := cluster.native.AppendAfterAny(ctx, name+":after", name+":plain", client.Event{Data: []byte("after")})
 	requireNoError(t, err)
 	for _, cursor := range []string{name + "-kept", name + "-deleted"} {
 		_, err = cluster.native.SaveCursor(ctx, cursor, receipt.Offset)

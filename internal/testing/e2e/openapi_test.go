@@ -105,7 +105,7 @@ func TestOpenAPIDescribesARunningCluster(t *testing.T) {
 		{"POST /v1/events?topic=scans&key=DE123456&header=a=b&header=c=d&producer_time_ms=1", "text", 201},
 		{"POST /v1/events?topic=scans&key=DE123456&header=a=b&header=c=d&producer_time_ms=1", "text", 200},
 		{"POST /v1/events", "other", 422},
-		{"POST /v1/appends", `{"request_id": "b", "after": "a", "events": [{"topic": "scans", "producer_partition": 1, "data_json": {"a": [null]}, "key_text": "k"}, {"data_json": null}, {"data": null, "key": ""},` +
+		{"POST /v1/appends", `{"request_id": "b", "after_any": "a", "events": [{"topic": "scans", "producer_partition": 1, "data_json": {"a": [null]}, "key_text": "k"}, {"data_json": null}, {"data": null, "key": ""},` +
 			`{"data_text": "", "producer_time_ms": 0}, {"data_base64": "/w==", "key_base64": "/w==", "headers": [{"name": "a", "value_base64": "/w=="}, {"name": "b", "value": null}]}]}`, 200},
 		{"POST /v1/appends", `{"request_id": "b", "events": [{"data_text": "conflict"}]}`, 200},
 		{"GET /v1/requests/b", "", 200},
@@ -115,7 +115,8 @@ func TestOpenAPIDescribesARunningCluster(t *testing.T) {
 		{"PUT /v1/cursors/billing?if_version=0", `{"next_offset": 1, "owner": "billing"}`, 200},
 		{"GET /v1/cursors/billing", "", 200},
 		{"GET /v1/cursors?prefix=b", "", 200},
-		{"DELETE /v1/cursors/other", "", 204},
+		{"DELETE /v1/cursors/other?if_version=any", "", 204},
+		{"DELETE /v1/cursors/other", "", 428},
 		{"GET /debug/pprof/heap?gc=1", "", 200},
 		{"GET /assets/style.css", "", 200},
 	} {

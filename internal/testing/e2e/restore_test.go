@@ -114,8 +114,8 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 	} {
 		requireStatusCode(t, sendHTTP(t, http.MethodGet, follower.HTTPURL+path, "", ""), expected)
 	}
-	requireStatusCode(t, sendHTTP(t, http.MethodPut, gateway.HTTPURL+"/v1/cursors/billing", "", `{"next_offset": 6}`), http.StatusConflict)
-	requireStatusCode(t, sendHTTP(t, http.MethodPut, gateway.HTTPURL+"/v1/cursors/billing?cluster_id="+newID, "", `{"next_offset": 6}`), http.StatusOK)
+	requireStatusCode(t, sendHTTP(t, http.MethodPut, gateway.HTTPURL+"/v1/cursors/billing?if_version=0", "", `{"next_offset": 6}`), http.StatusConflict)
+	requireStatusCode(t, sendHTTP(t, http.MethodPut, gateway.HTTPURL+"/v1/cursors/billing?if_version=0&cluster_id="+newID, "", `{"next_offset": 6}`), http.StatusOK)
 	startProcess(t, []string{"quorlog", "tail", "--servers", follower.Address, "--cursor", "billing", "--limit", "1", "--format", "jsonl"}).waitForExit(0, `"offset":6`)
 	setCursor := []string{"quorlog", "cursors", "set", "billing", "6", "--servers", follower.Address}
 	startProcess(t, setCursor).waitForExit(1, "--cluster-id="+newID)

@@ -90,8 +90,12 @@ type uploadLine struct{ requestID, after, data, expected string }
 func expectUploadResults(t *testing.T, address string, lines []uploadLine) {
 	t.Helper()
 	var body strings.Builder
-	for _, line := range lines {
-		fmt.Fprintf(&body, `{"request_id":%q,"after":%q,"events":[{"data":%q}]}`+"\n", line.requestID, line.after, line.data)
+	for index, line := range lines {
+		field := "after_any"
+		if slices.ContainsFunc(lines[:index], func(earlier uploadLine) bool { return earlier.requestID == line.after }) {
+			field = "after"
+		}
+		fmt.Fprintf(&body, `{"request_id":%q,%q:%q,"events":[{"data":%q}]}`+"\n", line.requestID, field, line.after, line.data)
 	}
 	response, err := (&http.Client{Timeout: 20 * time.Second}).Post("http://"+address+"/v1/appends", "", strings.NewReader(body.String()))
 	requireNoError(t, err)

@@ -39,7 +39,7 @@ func main() {
 	receiptDelay := time.Since(startTime)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	_, err = second.AppendAfter(ctx, "payment", "order", client.Event{Data: []byte("payment")})
-	fmt.Printf("predecessor_missing=%v; order was acknowledged at offset %d after %v; AppendAfter then returned: %v\n",
+	_, err = second.AppendAfterAny(ctx, "payment", "order", client.Event{Data: []byte("payment")})
+	fmt.Printf("predecessor_missing=%v; order was acknowledged at offset %d after %v; AppendAfterAny then returned: %v\n",
 		errors.Is(err, client.ErrPredecessorMissing), receipt.Offset, receiptDelay.Round(time.Millisecond), err)
 }

@@ -62,6 +62,8 @@ func runCursorClient(cluster *client.Client) {
 				method, body = "PUT", fmt.Appendf(nil, `{"next_offset":%d}`, operation.value)
 				if operation.condition >= 0 {
 					path += fmt.Sprint("?if_version=", operation.condition)
+				} else {
+					path += "?if_version=any"
 				}
 			}
 			reply := sendRequest(target, pickTimeout(), method, path, body)

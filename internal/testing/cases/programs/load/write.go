@@ -69,7 +69,7 @@ func appendGo(cluster *client.Client, id string, variant int, after string) *att
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	begun := beginAttempt("go", id, variant, after)
-	begun.finishGo(cluster.AppendAfter(ctx, id, after, generateEvents(id, variant)...))
+	begun.finishGo(cluster.AppendAfterAny(ctx, id, after, generateEvents(id, variant)...))
 	if begun.end-begun.start > timeout+2*time.Second {
 		reportViolation("deadline", "%+v with a timeout of %v", *begun, timeout)
 	}
@@ -104,7 +104,7 @@ func encodeLine(buffer *bytes.Buffer, a *attempt) {
 	}
 	line := map[string]any{"request_id": a.id, "events": events}
 	if a.after != "" {
-		line["after"] = a.after
+		line["after_any"] = a.after
 	}
 	_ = json.NewEncoder(buffer).Encode(line)
 }

@@ -44,7 +44,7 @@ func (g *group) appendEvent(appender *client.Client, index, second int) {
 		after = "missing"
 	}
 	startTime := time.Now()
-	receipt, err := appender.AppendAfter(ctx, requestID, after, client.Event{Data: []byte(requestID + strings.Repeat("x", g.Size))})
+	receipt, err := appender.AppendAfterAny(ctx, requestID, after, client.Event{Data: []byte(requestID + strings.Repeat("x", g.Size))})
 	latency := time.Since(startTime)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
