@@ -171,7 +171,7 @@ func encodeFrame(kind transport.Kind, payload []byte) []byte {
 	return append(encoder.Buffer, body...)
 }
 
-var clientHello = encodeFrame(0, append([]byte("QLOG\n\x01\x01"), make([]byte, 18)...))
+var clientHello = encodeFrame(0, append([]byte("QLOG\n\x03\x01"), make([]byte, 18)...))
 
 func TestStalledClientsOccupyBoundedMemory(t *testing.T) {
 	const header = " HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: a\r\n"
