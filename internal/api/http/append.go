@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -86,6 +87,8 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 	if err := auth.GetGrant(request.Context()).AuthorizeAppend(&encoded); err != nil {
 		return err
 	}
+	conn, _ := request.Context().Value(connKey{}).(net.Conn)
+	encoded.IsCallerGone = newCloseCheck(conn)
 	result := h.appendEvent(encoded, time.Now().Add(getTimeout(request.Context())))
 	if result.failure != nil {
 		return result.failure

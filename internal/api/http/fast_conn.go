@@ -18,7 +18,8 @@ import (
 // fastConn answers simple requests without net/http, at about half the CPU time for a gateway.
 type fastConn struct {
 	net.Conn
-	handler *handler
+	handler      *handler
+	isCallerGone func() bool
 	// received holds the unanswered bytes.
 	received, response []byte
 	// deadline is the read deadline.
@@ -31,7 +32,7 @@ type fastConn struct {
 
 // serveSimpleRequests returns what net/http must serve further, or nil if conn is finished.
 func serveSimpleRequests(conn net.Conn, h *handler) net.Conn {
-	c := &fastConn{Conn: bypassMonitorThread(conn), handler: h}
+	c := &fastConn{Conn: bypassMonitorThread(conn), handler: h, isCallerGone: newCloseCheck(conn)}
 	stopInterrupt := context.AfterFunc(h.serving, c.interruptRead)
 	err := c.serveRequests()
 	// net/http explains a failed TLS handshake to a client that sent plain HTTP.
@@ -62,7 +63,7 @@ func (c *fastConn) serveRequests() error {
 			return errNotSimple // net/http finds the same error, and reports it.
 		}
 		c.received = c.received[:copy(c.received, c.received[request.byteCount:])]
-		c.skippableBytes = maxTrailingLineEndBytes
+		c.skippableBytes, validated.IsCallerGone = maxTrailingLineEndBytes, c.isCallerGone
 		if err := c.writeResponse(c.handler.appendEvent(validated, deadline)); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -27,15 +26,6 @@ func checkCursorWriteDelay(requestCtx context.Context) error {
 
 // getReceiveIdleTime returns 0 for a connection without a TCP socket.
 func getReceiveIdleTime(conn net.Conn) (idleTime time.Duration) {
-	switch conn := conn.(type) {
-	case *prefixedConn:
-		return getReceiveIdleTime(conn.Conn)
-	case interface{ NetConn() net.Conn }:
-		return getReceiveIdleTime(conn.NetConn())
-	case syscall.Conn:
-		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) { idleTime = rawsocket.GetReceiveIdleTime(descriptor) }) // A closed socket has no waiting client.
-		}
-	}
+	inspectSocket(conn, func(descriptor uintptr) { idleTime = rawsocket.GetReceiveIdleTime(descriptor) })
 	return idleTime
 }

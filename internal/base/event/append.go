@@ -44,6 +44,8 @@ type Append struct {
 	// ConnectionID identifies the client's connection within the member that received the append, or is 0.
 	// It only shares admission among clients, and is neither stored nor encoded.
 	ConnectionID uint32
+	// IsCallerGone, unless nil, reports whether the client has closed its connection. It must not block, and is neither stored nor encoded.
+	IsCallerGone func() bool
 }
 
 // Receipt locates a committed append.

@@ -102,8 +102,18 @@ func AcceptStream(listener uintptr) (int, syscall.Errno) {
 
 // GetReceiveIdleTime returns the time since a TCP socket last received data, to within the kernel's tick, or 0 after an error.
 func GetReceiveIdleTime(descriptor uintptr) time.Duration {
-	var info unix.TCPInfo
+	return time.Duration(readTCPInfo(descriptor).Last_data_recv) * time.Millisecond
+}
+
+// HasPeerClosed reports whether a TCP socket has received a FIN or a reset, also behind unread data.
+func HasPeerClosed(descriptor uintptr) bool {
+	state := readTCPInfo(descriptor).State
+	return state == unix.BPF_TCP_CLOSE_WAIT || state == unix.BPF_TCP_CLOSE
+}
+
+// readTCPInfo returns the zero value after an error.
+func readTCPInfo(descriptor uintptr) (info unix.TCPInfo) {
 	length := uint32(unix.SizeofTCPInfo)
 	_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
-	return time.Duration(info.Last_data_recv) * time.Millisecond
+	return info
 }

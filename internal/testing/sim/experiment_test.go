@@ -121,10 +121,14 @@ func TestEqualSeedsGiveEqualMeasurementsOfEveryFault(t *testing.T) {
 	}
 }
 
+// After 3 s, the gateways' queues have only just reached the wait at which refusals start. After 6 s, they must have started.
 func TestOverloadCausesRefusalsAndNoElection(t *testing.T) {
-	measured := runExperiment(t, Experiment{FaultName: "overload", AppendsPerSecond: 500, WarmUp: time.Second, Duration: 3 * time.Second}, 1, 1)[0]
-	if measured.RetryCount == 0 || measured.LeaderChangeCount > 0 || measured.FalseDeathCount > 0 {
-		t.Errorf("measured %+v, expected refusals, no leader change and no false death", measured)
+	for duration, maxWaitWithoutRefusals := range map[time.Duration]time.Duration{3 * time.Second: 1500 * time.Millisecond, 6 * time.Second: 0} {
+		for _, measured := range runExperiment(t, Experiment{FaultName: "overload", AppendsPerSecond: 500, WarmUp: time.Second, Duration: duration}, 1, 4) {
+			if measured.RetryCount == 0 && measured.WorstWait >= maxWaitWithoutRefusals || measured.LeaderChangeCount > 0 || measured.FalseDeathCount > 0 {
+				t.Errorf("in %v, measured %+v; expected refusals or waits under %v, no leader change and no false death", duration, measured, maxWaitWithoutRefusals)
+			}
+		}
 	}
 }
 

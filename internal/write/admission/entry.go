@@ -22,6 +22,8 @@ type Request struct {
 	// Sender is 0 for a client that has one append at a time.
 	Sender    SenderID
 	ByteCount int
+	// Deadline is when the leader must have answered, or 0 for no limit.
+	Deadline clock.Instant
 	// AttemptNumber, RequestID and After are those of event.Append.
 	AttemptNumber    uint32
 	RequestID, After string
@@ -33,6 +35,8 @@ type Reply struct {
 	IsNewlyStored, IsDuplicate bool
 	// IsMarked is the result of Marker.ObserveReply.
 	IsMarked bool
+	// IsCallerGone means that the client has closed its connection. It may be false for a latency under MinOverdueLatency.
+	IsCallerGone bool
 }
 
 // Entry is the state of one append in a Queue. The caller embeds it, so that a Queue allocates nothing for an append.
@@ -45,6 +49,7 @@ type Entry[Value any] struct {
 	requestID, after string
 	// queuedAt is the start of stageBlocked, and then that of stageWaiting.
 	queuedAt, sentAt clock.Instant
+	deadline         clock.Instant
 	// overdueFrom is when a reply becomes overdue. It is 0 until RetainExpired, after which the entry has no sender.
 	overdueFrom clock.Instant
 	loadAtSend  load

@@ -14,7 +14,7 @@ func (q *Queue[Value]) RetainExpired(now, lastCopySentAt clock.Instant, e *Entry
 	s := e.sender
 	q.adjustCounts(e, -1)
 	e.sender, e.requestID, e.after = nil, "", ""
-	e.overdueFrom = lastCopySentAt.Add(max(now.Sub(e.queuedAt)+roundTripAllowance, minOverdueLatency))
+	e.overdueFrom = lastCopySentAt.Add(max(now.Sub(e.queuedAt)+roundTripAllowance, MinOverdueLatency))
 	q.adjustCounts(e, 1)
 	if s != nil && s.byteCount == 0 {
 		q.senders.removeSender(s)
@@ -29,12 +29,15 @@ func (q *Queue[Value]) RetainExpired(now, lastCopySentAt clock.Instant, e *Entry
 // The mark lasts while the member refuses appends, because their retries would refill the queue within a round trip.
 func (q *Queue[Value]) observeOverdueReplies(now clock.Instant, e *Entry[Value], reply Reply) {
 	w := &q.window
+	if reply.IsCallerGone {
+		e.overdueFrom = e.sentAt.Add(MinOverdueLatency) // The client's own timeout is unknown, and has passed.
+	}
 	switch {
 	case e.overdueFrom != 0 && now >= e.overdueFrom.Add(q.shedder.getStallDuration(now, e.sentAt)):
 		w.overdueAt, w.markedUntil = now, now.Add(holdDuration)
 	case now >= w.markedUntil:
 		w.overdueAt = 0
-	case w.overdueAt != 0 && reply.IsNewlyStored && now < q.shedder.overloadedUntil:
+	case w.overdueAt != 0 && (reply.IsNewlyStored || reply.IsDuplicate) && now < q.shedder.overloadedUntil:
 		w.markedUntil = now.Add(holdDuration)
 	}
 }

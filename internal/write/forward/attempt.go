@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -12,10 +13,10 @@ import (
 
 // attempt is one submitted operation, with what is known of its copies.
 type attempt[Token any] struct {
-	id        uint64
-	operation Operation
-	token     Token
-	deadline  clock.Instant
+	id                    uint64
+	operation             Operation
+	token                 Token
+	submittedAt, deadline clock.Instant
 	// dueAt is the time of a scheduled retry, or else deadline.
 	dueAt     clock.Instant
 	heapIndex int
@@ -40,6 +41,17 @@ type attempt[Token any] struct {
 }
 
 func (a *attempt[Token]) getSize() int { return a.operation.Append.Size() + attemptOverheadBytes }
+
+// getCopyTimeout returns the time that the leader has for a copy that is sent at now.
+func (a *attempt[Token]) getCopyTimeout(now clock.Instant) time.Duration {
+	remaining := a.deadline.Sub(now)
+	return remaining - min(remaining/replyMarginDivisor, maxReplyMargin)
+}
+
+// isCallerGone is false before checkAt, because the check costs a system call.
+func (a *attempt[Token]) isCallerGone(now, checkAt clock.Instant) bool {
+	return now >= checkAt && a.operation.Append.IsCallerGone != nil && a.operation.Append.IsCallerGone()
+}
 
 func (a *attempt[Token]) addCopy() TransmissionID {
 	if a.isLatestUnanswered {

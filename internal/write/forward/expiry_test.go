@@ -34,6 +34,8 @@ type linkModel struct {
 	attemptCounts                   map[string]uint32
 	retries                         map[clock.Instant][]string
 	acknowledgedCount, failureCount int
+	// isMarking makes the leader mark its replies nevertheless.
+	isMarking bool
 }
 
 func newLinkModel(t *testing.T) *linkModel {
@@ -74,7 +76,7 @@ func (m *linkModel) answerCopies() {
 		request, outcome := m.unread[0], makeOutcome("")
 		outcome.Receipt.Duplicate = m.stored[request.Append.RequestID]
 		m.stored[request.Append.RequestID], m.unread = true, m.unread[1:]
-		m.ReceiveReply(m.now, "a", Reply{ID: request.ID, Outcome: outcome})
+		m.ReceiveReply(m.now, "a", Reply{ID: request.ID, Outcome: outcome, IsMarked: m.isMarking})
 		m.collectEffects()
 	}
 }

@@ -128,7 +128,7 @@ func (f *Forwarder[Token]) admitAttempt(now clock.Instant, a *attempt[Token]) {
 		return
 	}
 	f.lastAttemptID++
-	a.id, a.dueAt = f.lastAttemptID, a.deadline
+	a.id, a.submittedAt, a.dueAt = f.lastAttemptID, now, a.deadline
 	f.pending.add(a)
 	f.startAttempt(now, a)
 }

@@ -11,15 +11,20 @@ var (
 		Detail: "this member reaches no leader with a majority of the voters; retry later, and run `quorlog status` to see which voters are missing"}
 	errNoLeaderByDeadline = &problem.Error{Code: problem.NoQuorum,
 		Detail: "no leader served the request before its deadline; retry, and run `quorlog status` if this persists"}
+	errCallerGone = &problem.Error{Code: problem.Overloaded,
+		Detail: "the client closed its side of the connection while the append was waiting; retry, and keep the connection open until the response"}
 	errClosed        = &problem.Error{Code: problem.NoQuorum, Detail: "this member is shutting down; retry through another member"}
 	errNoDirectRoute = &problem.Error{Code: problem.NotLeader, Detail: "this voter has no connection to the leader"}
 )
 
 // sendCopy cancels a's scheduled retry, and sends a copy if the route and the deadline permit.
+// It ends an attempt whose caller has gone.
 func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 	f.pending.setDueTime(a, a.deadline)
 	switch {
 	case now >= a.deadline || a.entry.IsQueued():
+	case !a.isRelayed && a.isCallerGone(now, a.submittedAt.Add(callerCheckDelay)):
+		f.abandonAttempt(a, errCallerGone)
 	case f.canRelay(a):
 		f.sendToRelay(now, a)
 	case f.route.isDirect() || f.route.exists() && !a.isForPeer:
@@ -33,8 +38,7 @@ func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 func (f *Forwarder[Token]) buildRequest(now clock.Instant, a *attempt[Token]) Request {
 	f.settledCounts.UpdatePosition(&a.operation.ChainPosition)
 	a.sentAt = now
-	remaining := a.deadline.Sub(now)
-	return Request{ID: a.addCopy(), Operation: a.operation, Timeout: remaining - min(remaining/replyMarginDivisor, maxReplyMargin)}
+	return Request{ID: a.addCopy(), Operation: a.operation, Timeout: a.getCopyTimeout(now)}
 }
 
 // ReceiveReply handles a reply from voter.

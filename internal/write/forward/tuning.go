@@ -22,6 +22,9 @@ const (
 	// maxReplyMargin, so that a refusal at the timeout arrives before the attempt ends as unknown.
 	replyMarginDivisor = 8
 	maxReplyMargin     = 200 * time.Millisecond
+	// callerCheckDelay is the wait from which an append is dropped if its caller has gone. Without a backlog, a
+	// client that closes only its sending side therefore gets its receipt.
+	callerCheckDelay = 100 * time.Millisecond
 )
 
 // retryBackoff starts low, so that a brief refusal adds little latency.
