@@ -21,16 +21,24 @@ func (r *refusalSeries) addRefusal(address string, now time.Time) (isSustained b
 	return now.Sub(r.firstTime) >= sustainedOverloadDuration
 }
 
-// recordOverload reports whether appends should move from address to another server. The leader may
-// be the cause, and then a new connection only adds load. So they move at most once in
-// failurePenalty, and only if there is another gateway, since a voter would otherwise be next.
+// recordOverload takes an ErrOverloaded from address, and reports whether appends should move to another gateway.
 func (s *serverSet) recordOverload(address string, now time.Time) (shouldMove bool) {
+	s.mutex.Lock()
+	isSustained := s.refusals.addRefusal(address, now)
+	s.mutex.Unlock()
+	return isSustained && s.leaveOverloadedServer(address, now)
+}
+
+// leaveOverloadedServer reports whether appends should move from address. The leader may be the cause, and then
+// a new connection only adds load. So they move at most once in failurePenalty, and only if there is another gateway.
+// A voter would otherwise be next, and the leader's own clients pass through no admission queue.
+func (s *serverSet) leaveOverloadedServer(address string, now time.Time) (shouldMove bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isAlternative := func(known server) bool {
 		return known.role == service.RoleGateway && known.address != address && now.Sub(known.failureTime) > failurePenalty
 	}
-	if !s.refusals.addRefusal(address, now) || now.Sub(s.overloadMoveTime) < failurePenalty || !slices.ContainsFunc(s.servers, isAlternative) {
+	if now.Sub(s.overloadMoveTime) < failurePenalty || !slices.ContainsFunc(s.servers, isAlternative) {
 		return false
 	}
 	s.overloadMoveTime = now

@@ -112,6 +112,9 @@ func (p *sessionPool) adoptAppendSession(opened, replaced *session) *session {
 	if previous := p.appendSession.Swap(opened); previous != nil && previous != replaced {
 		previous.retire() // An unverified session may still be usable.
 	}
+	if opened.role == service.RoleVoter && !p.servers.isConfigured(opened.address) {
+		go p.returnToGateway(opened)
+	}
 	return opened
 }
 
@@ -187,8 +190,15 @@ func (p *sessionPool) reportError(used *session, err error) {
 	if err == nil || errors.Is(err, ErrNoQuorum) && time.Since(used.openTime) < used.moveDelay {
 		return
 	}
-	isAppendOverload := errors.Is(err, ErrOverloaded) && used == p.appendSession.Load()
-	if isServerFailure(err) || isAppendOverload && p.servers.recordOverload(used.address, time.Now()) {
+	shouldMove := isServerFailure(err)
+	switch isCurrent := used == p.appendSession.Load(); {
+	case errors.Is(err, ErrOverloaded):
+		shouldMove = isCurrent && p.servers.recordOverload(used.address, time.Now())
+	case errors.Is(err, ErrOutcomeUnknown) && used.role == service.RoleGateway:
+		// In an overload every gateway gives this answer. One that has lost the leader answers the retry with ErrNoQuorum.
+		shouldMove = isCurrent && p.servers.leaveOverloadedServer(used.address, time.Now())
+	}
+	if shouldMove {
 		p.servers.recordError(used.address, err)
 		if used.retire() {
 			p.servers.counters.moves.Add(1)

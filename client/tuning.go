@@ -49,6 +49,9 @@ const (
 // append sessions are therefore kept for moveDelays.
 var moveDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 4 * time.Second}
 
+// gatewayReturnDelays separate the attempts to move appends from a discovered voter to a gateway.
+var gatewayReturnDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: failurePenalty}
+
 // laggingHedgeDelays are the values of server.minHedgeDelay.
 var laggingHedgeDelays = backoff.Policy{Min: firstHedgeDelay, Max: connectTimeout}
 
