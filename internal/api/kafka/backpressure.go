@@ -18,6 +18,9 @@ import (
 
 // A producer with acks=0 never sends a batch again, and only TCP limits its rate. Where another producer gets
 // a retriable error for overload, its connection therefore waits, and reads nothing meanwhile.
+//
+// Such an error also idles franz-go for up to 5 s. The gateway therefore resends the refused appends of
+// other producers too, within their deadlines. The late responses limit those producers' rates.
 
 const (
 	// maxPartBytes bounds the batches of a Produce with acks=0 that start together. A larger batch starts alone.
@@ -26,6 +29,8 @@ const (
 	headroomDivisor = 8
 	// overloadTimeout bounds each wait for memory, and the retries of each append.
 	overloadTimeout = time.Minute
+	// minRetryTimeout must remain for another attempt of an append with an answer. Less could turn its refusal into an unknown outcome.
+	minRetryTimeout = time.Second
 )
 
 // overloadBackoff separates the attempts of an append. Min is also the interval of the attempts to reserve memory.
@@ -78,32 +83,56 @@ func (q *retryQueue) resendAppends() {
 	}
 }
 
-// retryingAppend is an append of a producer with acks=0 and without idempotence.
+// retryingAppend is an append that the gateway sends again after a refusal.
 type retryingAppend struct {
 	connection *connection
-	queue      *retryQueue
+	run        *producerRun
 	request    event.Append
 	position   chain.Position
-	deadline   time.Time
+	// deadline ends the retries, and also the last attempt unless isOnlyCopy.
+	deadline time.Time
+	// isOnlyCopy means that the producer has acks=0 and no idempotence.
+	isOnlyCopy bool
 	callback   service.AppendCallback
 }
 
-func (a *retryingAppend) startAttempt() {
-	a.request.AttemptNumber++
-	chain.Append(a.connection.Backend.Appender, a.request, a.position, time.Now().Add(service.DefaultTimeout), a.finishAttempt)
+// submitAppend sends an append of pending, whose result is due at deadline unless nobody awaits it.
+func (c *connection) submitAppend(pending *pendingBatch, request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	submitted := &retryingAppend{connection: c, run: pending.run, request: request, position: position, deadline: deadline, callback: callback}
+	if pending.omitsAnswer && !pending.run.isIdempotent() {
+		submitted.isOnlyCopy, submitted.deadline = true, time.Now().Add(overloadTimeout)
+	}
+	pending.run.retries.submitAppend(submitted)
 }
 
-// finishAttempt does not retry problem.NoQuorum, because closing the connection moves the producer to another gateway.
+func (a *retryingAppend) startAttempt() {
+	deadline := a.deadline
+	if a.isOnlyCopy {
+		deadline = time.Now().Add(service.DefaultTimeout)
+	}
+	a.request.AttemptNumber++
+	chain.Append(a.connection.Backend.Appender, a.request, a.position, deadline, a.finishAttempt)
+}
+
 func (a *retryingAppend) finishAttempt(receipt event.Receipt, err error) {
-	isRetriable := errors.Is(err, problem.Overloaded) || errors.Is(err, problem.PredecessorMissing) || errors.Is(err, problem.OutcomeUnknown)
-	if isRetriable && !a.connection.hasAbandonedAppend.Load() && a.connection.serving.Err() == nil && time.Now().Before(a.deadline) {
-		a.queue.scheduleRetry(a)
+	if err != nil && a.shouldRetry(err) && a.connection.serving.Err() == nil {
+		a.run.retries.scheduleRetry(a)
 		return
 	}
-	if err != nil && !errors.Is(err, problem.RequestIDConflict) {
+	if a.isOnlyCopy && err != nil && !errors.Is(err, problem.RequestIDConflict) {
 		a.connection.hasAbandonedAppend.Store(true)
 	}
 	a.callback(receipt, err)
+}
+
+// shouldRetry is false for problem.NoQuorum, because its error, or closing the connection, moves the producer to another gateway.
+func (a *retryingAppend) shouldRetry(err error) bool {
+	if !a.isOnlyCopy {
+		// After a failure in the run, the producer sends this batch again itself.
+		return errors.Is(err, problem.Overloaded) && a.run.successorError.Load() == nil && time.Until(a.deadline) >= minRetryTimeout
+	}
+	isRetriable := errors.Is(err, problem.Overloaded) || errors.Is(err, problem.PredecessorMissing) || errors.Is(err, problem.OutcomeUnknown)
+	return isRetriable && !a.connection.hasAbandonedAppend.Load() && time.Now().Before(a.deadline)
 }
 
 // prepareAppendsAfterWait frees the appends, which no reservation covers, and converts the batch again once it has

@@ -15,7 +15,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
 // pendingBatch is a producer's batch that the receiver has queued for the responder.
@@ -125,7 +124,7 @@ func (c *connection) startBatch(ctx context.Context, received *request, pending 
 	}
 	pending.outcome, pending.receipts, pending.isFirstOfRun = make(chan error, 1), make([]event.Receipt, len(pending.appends)), run.position.Sequence == 0
 	if !pending.isSplit && run.isIdempotent() {
-		chain.Append(c.Backend.Appender, pending.appends[0], run.takePosition(), received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+		c.submitAppend(pending, pending.appends[0], run.takePosition(), received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
 			pending.recordResult(0, receipt, err)
 		})
 	} else if err := c.startSplitAppends(ctx, pending); err != nil {
@@ -152,12 +151,7 @@ func (c *connection) startSplitAppends(ctx context.Context, pending *pendingBatc
 			pending.recordResult(i, receipt, err)
 			c.splitWindow.Release(weight)
 		}
-		if pending.omitsAnswer && !pending.run.isIdempotent() {
-			queue := &pending.run.retries
-			queue.submitAppend(&retryingAppend{connection: c, queue: queue, request: current, position: position, deadline: time.Now().Add(overloadTimeout), callback: callback})
-		} else {
-			chain.Append(c.Backend.Appender, current, position, time.Now().Add(service.DefaultTimeout), callback)
-		}
+		c.submitAppend(pending, current, position, time.Now().Add(service.DefaultTimeout), callback)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -111,19 +112,21 @@ func TestTransientFailuresKeepTheProducersIdentity(t *testing.T) {
 		problem.NoQuorum: kerr.NotLeaderForPartition, problem.Overloaded: kerr.NotEnoughReplicas, problem.StorageFull: kerr.NotEnoughReplicas,
 		problem.OutcomeUnknown: kerr.RequestTimedOut,
 	} {
-		log, hasFailed := servicetest.NewLog(), false
+		log := servicetest.NewLog()
 		config := newConfig(log)
+		var hasClientRetried atomic.Bool
 		config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
-			if hasFailed {
+			// The first batch fails however often the gateway resends it.
+			if request.After != "" || hasClientRetried.Load() {
 				log.Append(request, deadline, callback)
 			} else {
 				callback(event.Receipt{}, code)
 			}
-			hasFailed = true
 		})
 		conn := dialNewServer(t, config).sendBatch(testBatch{}, "a").sendBatch(testBatch{sequence: 1}, "b")
 		conn.expectProduceError(expected)
 		conn.expectProduceError(kerr.NotEnoughReplicas)
+		hasClientRetried.Store(true)
 		conn.sendBatch(testBatch{}, "a").sendBatch(testBatch{sequence: 1}, "b").expectOffset(0)
 		conn.expectOffset(1)
 	}

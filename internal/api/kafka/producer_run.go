@@ -71,7 +71,6 @@ type producerRun struct {
 	// hasSplitBatch means that a batch's predecessor need not be stored under its sequence. A retry inherits it.
 	hasSplitBatch bool
 
-	// retries is used only with acks=0 and without idempotence.
 	retries      retryQueue
 	settledCount atomic.Uint64
 	// answeredRecordCount counts the records before the first batch that is pending or has failed.
