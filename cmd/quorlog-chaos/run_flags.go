@@ -55,6 +55,7 @@ and a failed one also the members' logs.`,
 	flags.IntVar(&config.FollowerCount, "followers", 2, "number of followers")
 	flags.IntVar(&config.GatewayCount, "gateways", 3, "number of gateways")
 	flags.IntVar(&config.Rate, "rate", 2000, "appends a second")
+	flags.IntVar(&config.BurstRate, "burst-rate", 0, "appends a second of overload-burst; set it to compare runs (default: 1.25 times the best goodput of each run)")
 	flags.StringVar((*string)(&config.Payload), "payload", string(loadgen.PayloadJSON), "content of the events: json or random")
 	flags.StringVar((*string)(&config.Protocol), "protocol", "", "source of the load: client for Go clients with default settings, or native for the generator's own connections (default: the scenario's choice)")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the first run; repeats count up from it (default random)")

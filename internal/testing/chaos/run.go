@@ -47,6 +47,8 @@ type Config struct {
 	FollowerCount, GatewayCount int
 	Rate                        int
 	Payload                     loadgen.Payload
+	// BurstRate, unless 0, replaces the rate that overload-burst derives from the measured capacity.
+	BurstRate int
 	// Protocol, unless empty, replaces the scenario's choice between the native and the client protocol.
 	Protocol loadgen.Protocol
 	// VoterLimits holds each voter to a part of the machine.

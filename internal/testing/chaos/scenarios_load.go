@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,7 +22,8 @@ const (
 	figureStormConnect = "storm_connect_ms"
 	figureStormP99     = "storm_p99_ms"
 
-	figureBestGoodput = "best_goodput_per_second"
+	figureBestGoodput  = "best_goodput_per_second"
+	figureBurstGoodput = "burst_goodput_per_second"
 	// figureGoodput compares the goodput at twice the capacity with the best at any rate.
 	figureGoodput    = "goodput_percent"
 	figureRefusalP99 = "refusal_p99_ms"
@@ -72,11 +74,11 @@ var loadScenarios = []Scenario{
 	},
 	{
 		Name:             "overload-burst",
-		Description:      "After overload-leader, producers that retry offer a quarter more than its best goodput for 8 s.",
+		Description:      "The leader gets one CPU, and pauses for 900 ms while producers that retry offer a quarter more than it can take for 8 s.",
 		Targets:          []Target{noFailedAppend, noElection},
 		maxRate:          1000,
 		overloadsCluster: true,
-		steps:            []step{restrictCPUs(firstLeader), applyOverload, markInterval("burst", applyBurst)},
+		steps:            []step{restrictCPUs(firstLeader), measureCapacity, markInterval("burst", applyBurst)},
 	},
 }
 
@@ -113,11 +115,28 @@ func applyStorm(r *run) error {
 
 func (r *run) countOverloadConnections() int { return max(64, 15*r.config.GatewayCount) }
 
-// applyBurst leaves a backlog of at most 2 s, so no append needs to reach its timeout.
+func measureCapacity(r *run) error {
+	if r.config.BurstRate != 0 {
+		return nil
+	}
+	return applyOverload(r)
+}
+
+// applyBurst leaves a backlog of at most 3 s, so no append needs to reach its timeout.
 func applyBurst(r *run) error {
+	const pauseDelay = 3 * time.Second
 	figures := r.result.Figures
-	result, err := r.runBench(int(1.25*figures[figureBestGoodput]), r.countOverloadConnections(), overloadDuration)
+	rate := cmp.Or(r.config.BurstRate, int(1.25*figures[figureBestGoodput]))
+	var result loadgen.Result
+	var bench errgroup.Group
+	bench.Go(func() (err error) {
+		result, err = r.runBench(rate, r.countOverloadConnections(), overloadDuration)
+		return err
+	})
+	pauseErr := composeSteps(sleepFor(pauseDelay), injectFor(toleratedPause, pause, firstLeader))(r)
+	err := errors.Join(pauseErr, bench.Wait())
 	figures[figureBacklog], figures[figureStormP99] = Figure(result.DrainTime), Figure(result.P99)
+	figures[figureBurstGoodput], figures[figureUnknown] = Figure(result.AcknowledgedPerSecond), Figure(result.UnknownAttemptCount)
 	figures[figureFailed] += Figure(result.FailedCount)
 	return err
 }
