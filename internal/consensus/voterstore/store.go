@@ -172,7 +172,6 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 	}
 	return raft.DiskImage{
 		State: s.state.current.hardState, Committed: recovery.Committed, Tail: recovery.Tail, Freshness: freshness, RestoredFrom: s.origin.source,
-		RestoreSibling: s.origin.sibling,
 	}, err
 }
 
