@@ -59,4 +59,3 @@ func TestVotersWithDifferentListsNameTheDifference(t *testing.T) {
 		})
 	}
 }
-
