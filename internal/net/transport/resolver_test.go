@@ -45,7 +45,7 @@ func (f *hostFixture) dialHost(timeout time.Duration) error {
 // completeLookup returns after a lookup that started during the call.
 func (f *hostFixture) completeLookup() {
 	for range 2 {
-		_, lookupDone := f.dialer.Resolver.refreshHost(testHost)
+		_, lookupDone, _ := f.dialer.Resolver.refreshHost(testHost)
 		<-lookupDone
 	}
 }
