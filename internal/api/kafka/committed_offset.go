@@ -3,31 +3,53 @@ package kafkaapi
 import (
 	"context"
 	"errors"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
+// cursorClamper converts the cursors of one OffsetFetch, with one call to the leader for the ends of all its topics.
+type cursorClamper struct {
+	*server
+	// findTopics omits the topics that do not exist.
+	findTopics func() (topicEndsSet, error)
+}
+
+func (s *server) newCursorClamper(ctx context.Context, requested []kmsg.OffsetFetchRequestTopic) cursorClamper {
+	return cursorClamper{s, sync.OnceValues(func() (topicEndsSet, error) {
+		topics, lookup := topicEndsSet{}, topicLookup{list: s.topicList}
+		for _, current := range requested {
+			switch topic, err := lookup.findTopic(ctx, current.Topic); {
+			case err == nil:
+				topics.addTopic(s.partitionEnds.getTopicEnds(topic))
+			case !errors.Is(err, problem.NotFound) && !errors.Is(err, problem.InvalidRequest) && !errors.Is(err, problem.Forbidden):
+				return nil, err
+			}
+		}
+		return topics, s.partitionEnds.refreshEnds(ctx, topics)
+	})}
+}
+
 // clampCursor returns an offset from the partition's earliest to its latest, from which the same records follow as from nextOffset.
 // sarama silently replaces any other offset with its default. Such a cursor comes from another API.
-func (s *server) clampCursor(ctx context.Context, topicName string, index int32, nextOffset event.Offset, getLogEnd func() (event.Offset, error)) (event.Offset, error) {
-	topic, err := s.Backend.GetTopic(ctx, topicName)
-	switch {
-	case errors.Is(err, problem.NotFound), errors.Is(err, problem.InvalidRequest):
-		return nextOffset, nil
-	case err != nil:
-		return 0, err
-	case index < 0 || int(index) >= topic.PartitionCount:
-		return nextOffset, nil
-	}
-	logEnd, err := getLogEnd()
-	if err != nil || nextOffset <= getMinEndOffset(topic, logEnd) {
-		return max(nextOffset, topic.FirstOffset), err
-	}
-	selected := partition{topic, event.Partition(index)}
-	if isReached, err := s.probeEndOffset(ctx, selected, nextOffset, logEnd); isReached || err != nil {
+func (c cursorClamper) clampCursor(ctx context.Context, topicName string, index int32, nextOffset event.Offset) (event.Offset, error) {
+	topics, err := c.findTopics()
+	ends := topics[topicName]
+	if err != nil || ends == nil || index < 0 || int(index) >= ends.topic.PartitionCount {
 		return nextOffset, err
 	}
-	latest, err := s.findEndOffset(ctx, selected, logEnd)
+	known := ends.getKnownEnd(event.Partition(index))
+	if nextOffset <= known.offset {
+		return max(nextOffset, ends.topic.FirstOffset), nil
+	}
+	if nextOffset <= known.searchEnd {
+		if isReached, err := c.probeEndOffset(ctx, ends, event.Partition(index), nextOffset, known.searchEnd); isReached || err != nil {
+			return nextOffset, err
+		}
+	}
+	latest, err := c.findEndOffset(ctx, ends, event.Partition(index))
 	return min(nextOffset, latest), err
 }

@@ -73,7 +73,7 @@ func (r *interruptingReader) Read(ctx context.Context, request service.ReadReque
 
 func TestInterruptedSearchFailsAndItsRetriesContinueIt(t *testing.T) {
 	const gapEvents, maxAttemptCount = 50_000, 20
-	log := servicetest.NewLog()
+	log := newUncountedLog()
 	config := newConfig(log)
 	commitEvents(t, log, "scans", 0, 10, 1)
 	commitEvents(t, log, "payments", 0, gapEvents, 0)
@@ -235,7 +235,7 @@ func TestCommitOfNoOffsetKeepsACursorThatHasAnOwner(t *testing.T) {
 }
 
 func TestOffsetFetchOfACommittedRecordReadsOneStep(t *testing.T) {
-	log := servicetest.NewLog()
+	log := newUncountedLog()
 	config, reader := newConfig(log), &countingReader{Reader: log}
 	config.Backend.Reader = reader
 	config.Backend.CursorStore = &memoryCursors{cursor: service.Cursor{Name: "billing@scans:0", NextOffset: 5}}
@@ -273,7 +273,7 @@ func TestOnlyItsCoordinatorListsAGroup(t *testing.T) {
 
 func TestEmptyBatchSuitsEachClient(t *testing.T) {
 	const controlAttribute = 0x20
-	log := servicetest.NewLog()
+	log := newUncountedLog()
 	config := newConfig(log)
 	commitEvents(t, log, "payments", 0, 2*endWindowEvents, 0)
 	for _, test := range []struct {

@@ -10,7 +10,6 @@ import (
 
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -21,7 +20,8 @@ type fetchResult = kmsg.FetchResponseTopicPartition
 
 func (c *connection) serveFetch(ctx context.Context, received *request, body *kmsg.FetchRequest) kmsg.Response {
 	response := kmsg.NewPtrFetchResponse()
-	if body.SessionID != 0 {
+	// The epochs 0 and -1 ask for a full fetch, whatever the ID is. The response's ID 0 then says that there is no session.
+	if body.SessionEpoch != 0 && body.SessionEpoch != -1 {
 		response.ErrorCode = received.reportError(readErrors, kerr.FetchSessionIDNotFound)
 		return response
 	}
@@ -92,61 +92,23 @@ func (c *connection) answerFetch(ctx context.Context, received *request, query f
 			continue
 		}
 		if len(current.batches) == 0 {
-			// An empty batch moves the consumer past a long gap, which no member then scans again.
-			if nextOffset := min(current.scanOffset, getMinEndOffset(topic, c.fetcher.endOffset)); nextOffset > current.fetchOffset && current.acceptsGap {
+			// An empty batch moves the consumer past a gap, which no member then scans again, but never past the end offset.
+			if nextOffset := min(current.scanOffset, current.getKnownEnd().offset); nextOffset > current.fetchOffset && current.acceptsGap {
 				result.RecordBatches = kafkarecord.EncodeGap(nextOffset, query.leaderEpoch, !received.quirks.has(quirkRejectsEmptyControlBatch))
 			}
 		} else if first := current.batches[0]; responseBytes == 0 || responseBytes+len(first.Bytes) <= query.maxBytes {
 			result.RecordBatches, responseBytes = current.takeBatch(), responseBytes+len(first.Bytes)
 			c.metrics.CountFetchedRecords(topic.Name, first.RecordCount)
 		}
-		result.HighWatermark = int64(c.findHighWatermark(ctx, current))
-		result.LogStartOffset, result.LastStableOffset = int64(topic.FirstOffset), result.HighWatermark
+	}
+	c.fetcher.refreshStreamEnds(ctx, query.streams, c.fetcher.isEndUnknown)
+	for i, current := range query.streams {
+		if result := results[i]; !current.isOutOfRange {
+			result.HighWatermark = int64(c.findHighWatermark(ctx, current))
+			result.LogStartOffset, result.LastStableOffset = int64(current.partition.topic.FirstOffset), result.HighWatermark
+		}
 	}
 	c.fetcher.prepareNextFetch(ctx, query)
-}
-
-// findHighWatermark equals the consumer's position only if the partition has no further record before a confirmed end of the log.
-func (c *connection) findHighWatermark(ctx context.Context, current *stream) event.Offset {
-	position := max(current.fetchOffset, current.sentOffset)
-	if endOffset := c.boundEndOffset(ctx, current, position); endOffset > position {
-		return endOffset
-	} else if !c.fetcher.isEndConfirmed {
-		return position + 1
-	}
-	return position
-}
-
-// boundEndOffset exceeds position if the partition may have a record from there to the fetcher's endOffset.
-func (c *connection) boundEndOffset(ctx context.Context, current *stream, position event.Offset) event.Offset {
-	logEnd := c.fetcher.endOffset
-	if current.getNextOffset() >= logEnd {
-		return getMinEndOffset(current.partition.topic, logEnd)
-	}
-	if endOffset := c.partitionEnds.getRecentEndOffset(current.partition); endOffset > position {
-		return endOffset
-	}
-	if time.Since(c.fetcher.searchFailureTime) <= maxHighWatermarkAge {
-		return logEnd
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxSearchDuration)
-	defer cancel()
-	defer time.AfterFunc(memoryPollInterval, func() { c.cancelOnMemoryWait(ctx, cancel) }).Stop()
-	endOffset, err := c.findEndOffset(ctx, current.partition, logEnd)
-	if err != nil {
-		c.fetcher.searchFailureTime = time.Now()
-		return logEnd
-	}
-	return endOffset
-}
-
-// cancelOnMemoryWait ends the search of a Fetch once any reader waits for memory. The Fetch holds its page meanwhile,
-// so the search could wait for that very memory, until the budget evicts the connection with its unsent records.
-func (s *server) cancelOnMemoryWait(ctx context.Context, cancel context.CancelFunc) {
-	for ctx.Err() == nil && !s.Backend.Resources.ClientMemory.HasWaiters() {
-		notify.Sleep(ctx, memoryPollInterval)
-	}
-	cancel()
 }
 
 // failFetch replaces a follower's transient error, after which franz-go would stay with that follower, with a redirect to the gateway.

@@ -111,7 +111,7 @@ func (r *starvedSearchReader) Read(ctx context.Context, request service.ReadRequ
 
 func TestFetchEndsItsSearchWhenAReaderWaitsForMemory(t *testing.T) {
 	const eventCount = 2000
-	log := servicetest.NewLog()
+	log := newUncountedLog()
 	config := newConfig(log)
 	commitEvents(t, log, "scans", 0, eventCount, 100)
 	reader := &starvedSearchReader{Reader: log, memory: config.Backend.Resources.ClientMemory, searchErrors: make(chan error, 1)}

@@ -31,8 +31,9 @@ type fetchQuery struct {
 // fetcher fills the streams of one connection. One scan of the log serves all partitions at nearby offsets.
 // A Kafka consumer has one Fetch in flight, so during a replay the next page is scanned while the consumer takes the current one.
 type fetcher struct {
-	reader  service.Reader
-	metrics *metrics.Kafka
+	reader        service.Reader
+	metrics       *metrics.Kafka
+	partitionEnds *partitionEnds
 	// pages covers a Fetch from its read until its response is sent, and aheadPages the scan of the read-ahead.
 	pages, aheadPages *readbudget.Reader
 	// memory covers the batches that streams keep between requests, and those of the read-ahead.
@@ -43,9 +44,9 @@ type fetcher struct {
 	// confirmTime is when the leader was last asked for the end of the log, and isEndConfirmed whether it answered.
 	confirmTime    time.Time
 	isEndConfirmed bool
-	// searchFailureTime is when a search for a high watermark last failed.
-	searchFailureTime time.Time
-	scanCount         int
+	// These are when a search for a high watermark, and a call for the ends of partitions, last failed.
+	searchFailureTime, refreshFailureTime time.Time
+	scanCount                             int
 	// bytesPerEvent is what the last scan encoded for each event of its page.
 	bytesPerEvent float64
 	// readAhead, unless nil, delivers a scan.
@@ -55,7 +56,7 @@ type fetcher struct {
 func (f *fetcher) initialize(s *server, evict func()) {
 	client := &readbudget.Client{Budget: s.Backend.Resources.ClientMemory, Evict: evict, Support: s.Backend.ReadSupport}
 	f.reader, f.metrics, f.memory = s.Backend.Reader, s.metrics, s.Backend.Resources.KafkaReadAheadMemory.NewReservation(evict)
-	f.streams, f.bytesPerEvent = map[partition]*stream{}, assumedEventBytes
+	f.streams, f.bytesPerEvent, f.partitionEnds = map[partition]*stream{}, assumedEventBytes, &s.partitionEnds
 	// The encoded batches are copied to the response's frame, whose capacity is up to twice its length.
 	f.pages = s.newPageReader(client, func(page service.Page, _ int) int {
 		return 3 * boundEncodedBytes(page, maxPageBytes+event.MaxEventBytes)
@@ -67,7 +68,7 @@ func (f *fetcher) initialize(s *server, evict func()) {
 func (f *fetcher) openStream(selected partition, now time.Time) *stream {
 	opened := f.streams[selected]
 	if opened == nil {
-		opened = &stream{partition: selected}
+		opened = &stream{partition: selected, ends: f.partitionEnds.getTopicEnds(selected.topic)}
 		f.streams[selected] = opened
 	}
 	opened.requestTime = now
@@ -85,6 +86,11 @@ func (f *fetcher) fillStreams(ctx context.Context, query fetchQuery) error {
 	if query.hasSeek || time.Since(f.confirmTime) > maxHighWatermarkAge {
 		f.confirmEndOffset(ctx)
 	}
+	oldestCallTime := time.Now().Add(-maxHighWatermarkAge)
+	f.refreshStreamEnds(ctx, query.streams, func(current *stream) bool {
+		counted := current.ends.counted.Load()
+		return counted.LogEnd < f.endOffset && (query.hasSeek || counted.callTime.Before(oldestCallTime))
+	})
 	hasAnswer := func() bool { return slices.ContainsFunc(query.streams, (*stream).hasAnswer) }
 	for !hasAnswer() {
 		if f.countBufferedBytes() > maxPageBytes {
@@ -99,6 +105,7 @@ func (f *fetcher) fillStreams(ctx context.Context, query fetchQuery) error {
 			return scan.err
 		}
 		f.applyScan(scan)
+		f.skipIdleRanges(query.streams)
 		if isCurrent && scan.nextOffset == scan.from {
 			f.confirmTime, f.isEndConfirmed = time.Now(), true // The Reader confirms an empty page.
 		}

@@ -141,7 +141,7 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 	if requested == nil {
 		requested = listCommittedPartitions(received, groupName, cursors)
 	}
-	getLogEnd := sync.OnceValues(func() (event.Offset, error) { return s.fetchLogEnd(ctx) })
+	clamper := s.newCursorClamper(ctx, requested)
 	response := &kmsg.OffsetFetchResponse{ErrorCode: received.reportError(groupErrors, err)}
 	for _, topic := range requested {
 		errorCode := received.reportError(groupErrors, cmp.Or(err, received.authorizeTopic(topic.Topic)))
@@ -149,7 +149,7 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 			result := kmsg.OffsetFetchResponseTopicPartition{Partition: index, Offset: noCommittedOffset, LeaderEpoch: -1, Metadata: new(""), ErrorCode: errorCode}
 			position, exists := findCursor(cursors, kafkastate.FormatCursorName(groupName, topic.Topic, index))
 			if exists && errorCode == 0 {
-				if offset, err := s.clampCursor(ctx, topic.Topic, index, cursors[position].NextOffset, getLogEnd); err == nil {
+				if offset, err := clamper.clampCursor(ctx, topic.Topic, index, cursors[position].NextOffset); err == nil {
 					result.Offset = int64(offset)
 				} else {
 					// Java retries only after an error of the whole group.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -24,7 +23,7 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 	ctx, cancel := context.WithTimeout(ctx, offsetQueryTimeout)
 	defer cancel()
 	response, filter, searchesByTime := kmsg.NewPtrListOffsetsResponse(), c.newPartitionFilter(received), map[int64]*timeSearch{}
-	getLogEnd := sync.OnceValues(func() (event.Offset, error) { return c.fetchLogEnd(ctx) })
+	latestResults := map[partition]*offsetResult{}
 	for _, topic := range body.Topics {
 		results := make([]offsetResult, len(topic.Partitions))
 		for i, requested := range topic.Partitions {
@@ -39,10 +38,7 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 			case unixMilli == earliestTimestamp:
 				result.Offset = int64(selected.topic.FirstOffset)
 			case unixMilli == latestTimestamp:
-				var latest event.Offset
-				if latest, err = c.findLatestOffset(ctx, selected, getLogEnd); err == nil {
-					result.Offset = int64(latest)
-				}
+				latestResults[selected] = result
 			case unixMilli < 0:
 				err = kerr.UnsupportedVersion
 			default:
@@ -53,6 +49,7 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 		}
 		response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: results})
 	}
+	c.findLatestOffsets(ctx, received, latestResults)
 	var err error
 	deadline := time.Now().Add(maxSearchDuration)
 	for _, search := range searchesByTime {
@@ -68,12 +65,22 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 	return response
 }
 
-func (s *server) findLatestOffset(ctx context.Context, selected partition, getLogEnd func() (event.Offset, error)) (event.Offset, error) {
-	logEnd, err := getLogEnd()
-	if err != nil {
-		return 0, err
+// findLatestOffsets fills in results.
+func (s *server) findLatestOffsets(ctx context.Context, received *request, results map[partition]*offsetResult) {
+	topics := topicEndsSet{}
+	for selected := range results {
+		topics.addTopic(s.partitionEnds.getTopicEnds(selected.topic))
 	}
-	return s.findEndOffset(ctx, selected, logEnd)
+	refreshError := s.partitionEnds.refreshEnds(ctx, topics)
+	for selected, result := range results {
+		latest, err := event.Offset(0), refreshError
+		if err == nil {
+			latest, err = s.findEndOffset(ctx, topics[selected.topic.Name], selected.index)
+		}
+		if result.ErrorCode = received.reportError(readErrors, err); err == nil {
+			result.Offset = int64(latest)
+		}
+	}
 }
 
 // fetchLogEnd covers every append that was acknowledged before the call.

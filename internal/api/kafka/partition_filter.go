@@ -25,7 +25,7 @@ type partition struct {
 // partitionFilter admits the topics and partitions of one request that exist and that its token may use.
 // It admits only the first mention of a partition, so that a request causes one append or read for each.
 type partitionFilter struct {
-	topics   *topicList
+	topics   topicLookup
 	received *request
 	deadline time.Time
 	admitted map[partition]bool
@@ -37,17 +37,17 @@ type partitionFilter struct {
 }
 
 func (s *server) newPartitionFilter(received *request) *partitionFilter {
-	return &partitionFilter{topics: s.topicList, received: received, deadline: time.Now().Add(registryTimeout), admitted: map[partition]bool{}}
+	return &partitionFilter{topics: topicLookup{list: s.topicList}, received: received, deadline: time.Now().Add(registryTimeout), admitted: map[partition]bool{}}
 }
 
 func (f *partitionFilter) findTopicName(ctx context.Context, id topicID) (string, error) {
-	if found, exists := f.topics.getTopicsByID()[id]; exists {
+	if found, exists := f.topics.list.getTopicsByID()[id]; exists {
 		return found.Name, nil
 	}
 	if f.unknownIDError != nil {
 		return "", f.unknownIDError
 	}
-	f.unknownIDError = cmp.Or[error](f.topics.refreshTopics(ctx), kerr.UnknownTopicID)
+	f.unknownIDError = cmp.Or[error](f.topics.list.refreshTopics(ctx), kerr.UnknownTopicID)
 	return f.findTopicName(ctx, id)
 }
 
@@ -57,7 +57,7 @@ func (f *partitionFilter) admitTopic(ctx context.Context, name string) (service.
 	}
 	ctx, cancel := context.WithDeadline(ctx, f.deadline)
 	defer cancel()
-	found, err := f.topics.registry.GetTopic(ctx, name)
+	found, err := f.topics.findTopic(ctx, name)
 	if errors.Is(err, problem.NotFound) {
 		err = fmt.Errorf("topic %q does not exist; create it, or let the client create topics: %w", name, kerr.UnknownTopicOrPartition)
 	}

@@ -3,6 +3,7 @@ package kafkaapi
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -66,7 +67,7 @@ func (c *testConn) listOffsets(topic string, partitionCount int, unixMilli int64
 func TestFetchesAgreeWithAListOfEachPartitionsOffsets(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		log, positions := servicetest.NewLog(), []*testPosition{{topic: event.WholeLogTopic}, {topic: "payments"}, {topic: "scans"}, {topic: "scans", index: 1}, {topic: "scans", index: 2}}
-		log.PageBytes = 2000
+		log.PageBytes, log.CountedFrom = 2000, rapid.SampledFrom([]event.Offset{0, 0, 40, math.MaxInt64}).Draw(r, "counted from")
 		conn, storedOffsets := dialNewServer(t, newConfig(log)), map[*testPosition][]int64{}
 		defer conn.Close()
 		listUnread := func(p *testPosition) []int64 {
@@ -79,6 +80,9 @@ func TestFetchesAgreeWithAListOfEachPartitionsOffsets(t *testing.T) {
 			for i, p := range selected {
 				if p.err != nil || !slices.Equal(slices.Concat(p.recordOffsets, listUnread(p)), unread[i]) || p.highWatermark < p.offset || (p.highWatermark == p.offset) != (len(listUnread(p)) == 0) {
 					r.Fatalf("the fetch gave %+v, and the unread offsets were %v", *p, unread[i])
+				}
+				if remaining := listUnread(p); len(remaining) > 0 && p.highWatermark > remaining[len(remaining)-1]+1 {
+					r.Fatalf("the fetch gave %+v, expected no high watermark beyond the last of %v", *p, remaining)
 				}
 			}
 		}
@@ -108,21 +112,12 @@ func TestFetchesAgreeWithAListOfEachPartitionsOffsets(t *testing.T) {
 }
 
 func TestConsumerOfAnIdlePartitionReachesItsEndOffset(t *testing.T) {
-	log := servicetest.NewLog()
+	log := newUncountedLog()
 	conn := dialNewServer(t, newConfig(log))
 	requireEndOffsets := func(expected ...int64) {
 		t.Helper()
-		for _, current := range []*testConn{conn, dialNewServer(t, newConfig(log))} {
-			for i, result := range current.listOffsets("scans", len(expected), latestTimestamp) {
-				p := &testPosition{topic: "scans", index: int32(i), highWatermark: -1}
-				for p.offset != p.highWatermark {
-					current.fetchPartitions(1<<20, p)
-				}
-				if result.Offset != expected[i] || p.offset != expected[i] {
-					t.Fatalf("partition %d has the end offset %d and its consumer stops at %d, expected %d", i, result.Offset, p.offset, expected[i])
-				}
-			}
-		}
+		conn.requireEndOffsets(expected...)
+		dialNewServer(t, newConfig(log)).requireEndOffsets(expected...)
 	}
 	requireEndOffsets(0, 0, 0)
 	commitEvents(t, log, "scans", 0, 5, 1)
@@ -134,7 +129,7 @@ func TestConsumerOfAnIdlePartitionReachesItsEndOffset(t *testing.T) {
 }
 
 func TestOldClientGetsNoEmptyBatch(t *testing.T) {
-	log := servicetest.NewLog()
+	log := newUncountedLog()
 	conn := dialNewServer(t, newConfig(log))
 	commitEvents(t, log, "payments", 0, 2*endWindowEvents, 0)
 	for version, expectedBytes := range map[int16]int{4: 0, minEmptyBatchVersion: kafkarecord.HeaderBytes} {
@@ -150,7 +145,7 @@ func TestOldClientGetsNoEmptyBatch(t *testing.T) {
 // kafkajs ignores an empty batch, and so repeats its offset.
 func TestRepeatedOffsetDoesNotScanAGapAgain(t *testing.T) {
 	const gapEvents = 20_000
-	log := servicetest.NewLog()
+	log := newUncountedLog()
 	commitEvents(t, log, "payments", 0, gapEvents, 0)
 	config, reader := newConfig(log), &countingReader{Reader: log}
 	config.Backend.Reader = reader

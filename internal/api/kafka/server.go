@@ -54,6 +54,7 @@ func newServer(config Config) *server {
 	s.acknowledgedEnds, _ = lru.New[string, kafkastate.Sequence](maxAcknowledgedEnds)
 	s.comparisonMemory = &budget.Budget{Limit: config.Backend.Resources.ClientMemory.Limit / comparisonMemoryDivisor, Granularity: budget.UnreservedBytes, EvictionAge: overloadTimeout}
 	s.topology.inspectBroker = config.InspectBroker
+	s.partitionEnds.finder = config.Backend.PartitionEndFinder
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned})
 	s.metrics = config.Registry.RegisterKafka(s.coordinator)
 	return s

@@ -13,6 +13,7 @@ import (
 // A consumer that does not advance past a gap therefore does not make the member scan it again.
 type stream struct {
 	partition              partition
+	ends                   *topicEnds
 	sentOffset, scanOffset event.Offset
 	batches                []kafkarecord.EncodedBatch
 
@@ -30,6 +31,13 @@ type stream struct {
 	// byteShare is this stream's part of the bytes that that scan encoded.
 	byteShare float64
 }
+
+func (s *stream) isWholeLog() bool { return s.partition.topic.Name == event.WholeLogTopic }
+
+func (s *stream) getKnownEnd() knownEnd { return s.ends.getKnownEnd(s.partition.index) }
+
+// getPosition returns the consumer's offset once it has the latest answer.
+func (s *stream) getPosition() event.Offset { return max(s.fetchOffset, s.sentOffset) }
 
 // getNextOffset returns an offset before which the consumer has all records.
 func (s *stream) getNextOffset() event.Offset {

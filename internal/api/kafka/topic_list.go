@@ -42,3 +42,19 @@ func (l *topicList) refreshTopics(ctx context.Context) error {
 }
 
 func (l *topicList) getTopicsByID() map[topicID]service.Topic { return *l.topicsByID.Load() }
+
+// topicLookup finds the topics of one request. It loads the whole list once that is cheaper than a call for each topic.
+type topicLookup struct {
+	list          *topicList
+	unlistedCount int
+}
+
+// findTopic is service.TopicRegistry.GetTopic, which caches the listed topics.
+func (l *topicLookup) findTopic(ctx context.Context, name string) (service.Topic, error) {
+	if _, isListed := l.list.getTopicsByID()[getTopicID(name)]; !isListed {
+		if l.unlistedCount++; l.unlistedCount == maxSingleTopicLookups {
+			_ = l.list.refreshTopics(ctx) // GetTopic reports a lack of quorum.
+		}
+	}
+	return l.list.registry.GetTopic(ctx, name)
+}

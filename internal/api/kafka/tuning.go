@@ -17,6 +17,8 @@ const (
 	// registryTimeout bounds a request's lookups of topics. A gateway without a quorum must still
 	// answer Metadata in time, because that answer moves its clients.
 	registryTimeout = time.Second
+	// maxSingleTopicLookups is the number of a request's unlisted topics at which it loads the list of all topics.
+	maxSingleTopicLookups = 8
 	// maxConcurrentCalls bounds the calls to the leader that one request has in flight.
 	maxConcurrentCalls = 64
 )

@@ -15,6 +15,10 @@ func (l *Log) FindPartitionEnds(ctx context.Context, topics []string) (results [
 	defer l.mutex.Unlock()
 	logEnd := l.logPosition.EndOffset
 	for _, name := range topics {
+		if name == event.WholeLogTopic {
+			results = append(results, service.TopicEnds{LogEnd: logEnd, CountedFrom: logEnd})
+			continue
+		}
 		entry, err := l.topics.GetEntry(ctx, logstate.TopicPrefix+name)
 		if err != nil {
 			return nil, err
