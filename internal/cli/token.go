@@ -67,6 +67,9 @@ func formatLimits(limits auth.Limits) string {
 			fields = append(fields, field[0]+"="+field[1])
 		}
 	}
+	if limits.RequiresRequestID {
+		fields = append(fields, "require-request-id")
+	}
 	return cmp.Or(strings.Join(fields, " "), "none")
 }
 

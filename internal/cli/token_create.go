@@ -80,6 +80,7 @@ func newTokenCreateCommand() *cobra.Command {
 	flags.StringSliceVar(&claims.Topics, "topics", nil, "permit appends, reads and lookups only in `TOPIC,...` (default all)")
 	flags.StringVar(&claims.RequestIDPrefix, "request-id-prefix", "", "permit only request IDs that start with `PREFIX`")
 	flags.StringVar(&claims.CursorPrefix, "cursor-prefix", "", "permit only cursors and Kafka groups whose names start with `PREFIX`")
+	flags.BoolVar(&claims.RequiresRequestID, "require-request-id", false, "refuse Kafka records without the header quorlog-request-id")
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		if claims.Scopes, err = auth.ParseScopes(*scopeNames); err != nil {
 			return fmt.Errorf("--scope: %w", err)
@@ -100,7 +101,7 @@ func validateClaims(claims auth.Claims, flags *pflag.FlagSet) error {
 	case len(claims.Scopes) == 0:
 		return errors.New("--scope is missing; use append, read, monitor or admin, or several with commas")
 	case claims.IsLimited() && slices.Contains(claims.Scopes, auth.ScopeAdmin):
-		return errors.New("--scope admin permits everything, so it takes no --topics, --request-id-prefix or --cursor-prefix")
+		return errors.New("--scope admin permits everything, so it takes no --topics, --request-id-prefix, --require-request-id or --cursor-prefix")
 	case flags.Changed("topics") && len(claims.Topics) == 0:
 		return errors.New("--topics is empty; name a topic, or omit the flag to permit all")
 	case slices.Contains(claims.Topics, event.WholeLogTopic):

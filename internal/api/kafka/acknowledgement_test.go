@@ -115,18 +115,19 @@ func TestProducerReturnsToAConnectionAfterItsRetryOnAnotherGateway(t *testing.T)
 }
 
 func TestConnectionWithManyPartitionsKeepsItsFailedRuns(t *testing.T) {
+	const requestPartitionCount = maxPartitionsPerConnection - 1
 	log := servicetest.NewLog()
 	conn := dialNewServer(t, newConfig(log))
 	conn.sendBatch(testBatch{sequence: 1}, "b=2").expectProduceError(kerr.NotEnoughReplicas)
 	sendUnknownPartitions := func(topic string) {
 		body := testBatch{topic: topic}.buildRequest("unknown")
-		body.Topics[0].Partitions = slices.Repeat(body.Topics[0].Partitions, maxProduceEntries-1)
+		body.Topics[0].Partitions = slices.Repeat(body.Topics[0].Partitions, requestPartitionCount)
 		for i := range body.Topics[0].Partitions {
 			body.Topics[0].Partitions[i].Partition = int32(i)
 		}
 		conn.sendRequest(body)
 	}
-	for i := range maxUnansweredRuns/maxProduceEntries + 1 {
+	for i := range maxChargedPartitions/requestPartitionCount + 1 {
 		sendUnknownPartitions(fmt.Sprint("unknown-", i))
 		if conn.expectProduceError(kerr.UnknownTopicOrPartition); i == 2 {
 			conn.sendBatch(testBatch{sequence: 1}, "b=2").expectOffset(0)

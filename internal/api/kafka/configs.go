@@ -13,43 +13,42 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-var errConfigChange = fmt.Errorf("configs are fixed, because all topics share one log and its retention: %w", kerr.PolicyViolation)
+var errConfigChange = fmt.Errorf("the configs of brokers are fixed, and those of a topic are set once, by CreateTopics: %w", kerr.PolicyViolation)
 
-// fixedConfig is the value of a Kafka setting that is nearest to what the log does.
-type fixedConfig struct {
+type describedConfig struct {
 	name, value string
 	valueType   kmsg.ConfigType
+	source      kmsg.ConfigSource
 }
 
-var (
-	topicConfigs = []fixedConfig{
-		// No record is ever removed. Tools take this value to mean that offsets have gaps.
-		{"cleanup.policy", "compact", kmsg.ConfigTypeList},
-		{"compression.type", "uncompressed", kmsg.ConfigTypeString},
-		{"max.message.bytes", strconv.Itoa(event.MaxAppendBytes), kmsg.ConfigTypeInt},
-		{"message.timestamp.type", "CreateTime", kmsg.ConfigTypeString},
-		{"retention.bytes", "-1", kmsg.ConfigTypeLong},
-		{"retention.ms", "-1", kmsg.ConfigTypeLong},
-	}
-	brokerConfigs = []fixedConfig{
-		{"auto.create.topics.enable", "true", kmsg.ConfigTypeBoolean},
-		{"delete.topic.enable", "false", kmsg.ConfigTypeBoolean},
-		{"message.max.bytes", strconv.Itoa(event.MaxAppendBytes), kmsg.ConfigTypeInt},
-		{"num.partitions", strconv.Itoa(service.DefaultPartitionCount), kmsg.ConfigTypeInt},
-	}
-)
+// brokerConfigs has the values of Kafka's settings that are nearest to what the log does.
+var brokerConfigs = []describedConfig{
+	{"auto.create.topics.enable", "true", kmsg.ConfigTypeBoolean, kmsg.ConfigSourceDefaultConfig},
+	{"delete.topic.enable", "false", kmsg.ConfigTypeBoolean, kmsg.ConfigSourceDefaultConfig},
+	{"message.max.bytes", strconv.Itoa(event.MaxAppendBytes), kmsg.ConfigTypeInt, kmsg.ConfigSourceDefaultConfig},
+	{"min.insync.replicas", "1", kmsg.ConfigTypeInt, kmsg.ConfigSourceDefaultConfig},
+	{"num.partitions", strconv.Itoa(service.DefaultPartitionCount), kmsg.ConfigTypeInt, kmsg.ConfigSourceDefaultConfig},
+}
 
 func (c *connection) serveDescribeConfigs(ctx context.Context, received *request, body *kmsg.DescribeConfigsRequest) kmsg.Response {
-	filter := c.newPartitionFilter(received)
+	filter, isDescribed := c.newPartitionFilter(received), map[string]bool{}
 	return &kmsg.DescribeConfigsResponse{Resources: mapSlice(body.Resources, func(resource kmsg.DescribeConfigsRequestResource) kmsg.DescribeConfigsResponseResource {
 		configs, err := listConfigs(ctx, filter, resource)
+		// A response is far larger than its request, so repetitions must not multiply it.
+		if resource.ResourceType == kmsg.ConfigResourceTypeTopic && err == nil {
+			if isDescribed[resource.ResourceName] {
+				err = fmt.Errorf("the request names topic %q more than once: %w", resource.ResourceName, kerr.InvalidRequest)
+			}
+			isDescribed[resource.ResourceName] = true
+		}
 		result := kmsg.DescribeConfigsResponseResource{
 			ResourceType: resource.ResourceType, ResourceName: resource.ResourceName, ErrorCode: received.reportError(adminErrors, err), ErrorMessage: getErrorMessage(err),
 		}
 		for _, current := range configs {
 			if err == nil && (len(resource.ConfigNames) == 0 || slices.Contains(resource.ConfigNames, current.name)) {
 				result.Configs = append(result.Configs, kmsg.DescribeConfigsResponseResourceConfig{
-					Name: current.name, Value: &current.value, ReadOnly: true, IsDefault: true, Source: kmsg.ConfigSourceDefaultConfig, ConfigType: current.valueType,
+					Name: current.name, Value: &current.value, ReadOnly: true, ConfigType: current.valueType,
+					Source: current.source, IsDefault: current.source == kmsg.ConfigSourceDefaultConfig,
 				})
 			}
 		}
@@ -57,11 +56,11 @@ func (c *connection) serveDescribeConfigs(ctx context.Context, received *request
 	})}
 }
 
-func listConfigs(ctx context.Context, filter *partitionFilter, resource kmsg.DescribeConfigsRequestResource) ([]fixedConfig, error) {
+func listConfigs(ctx context.Context, filter *partitionFilter, resource kmsg.DescribeConfigsRequestResource) ([]describedConfig, error) {
 	switch resource.ResourceType {
 	case kmsg.ConfigResourceTypeTopic:
-		_, err := filter.admitTopic(ctx, resource.ResourceName)
-		return topicConfigs, err
+		found, err := filter.admitTopic(ctx, resource.ResourceName)
+		return listTopicConfigs(found), err
 	case kmsg.ConfigResourceTypeBroker:
 		return brokerConfigs, nil
 	default:

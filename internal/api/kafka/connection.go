@@ -2,6 +2,7 @@ package kafkaapi
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -41,12 +42,22 @@ type connection struct {
 	producerRuns map[runKey]*producerRun
 	repartitions repartitionDetector
 	client       clientFingerprint
+	// runCharge covers producerRuns.
+	runCharge partitionCharge
+	// unacknowledgedClientID is nil unless the last Produce has acks=0.
+	unacknowledgedClientID *string
+	// isBetweenFrames means that the last read found no byte of a further request.
+	isBetweenFrames bool
 	// lastArrivalTime is that of the previous request, or of the connection.
 	lastArrivalTime time.Time
 
 	// These fields belong to the responder.
 	historyWarning sync.Once
 	fetcher        fetcher
+	// streamCharge covers the streams of fetcher.
+	streamCharge partitionCharge
+	// hasSeenReset means that a write has failed because the client had reset the connection.
+	hasSeenReset bool
 	// isRedirected makes the next request close the connection. sarama's ListTopics then fails, and kafka-python selects another broker.
 	isRedirected bool
 	// isSetUp is true from the first request that is neither version negotiation nor login.
@@ -76,10 +87,17 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	}
 	defer func() { c.closeMode.prepareClose(c.serving.Err() != nil && !c.isSetUp) }()
 	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+	recordEviction := func() { c.recordClose(refusal{apiName: noAPIName, clientHost: c.clientHost, cause: errEvicted}) }
 	c.login = login{authenticator: s.Backend.Authenticator, deadline: time.Now().Add(loginTimeout), closeConnection: c.abort}
-	c.memory.ctx, c.memory.reservation = ctx, s.Backend.Resources.ClientMemory.NewReservation(abortAndCancel)
+	c.memory.ctx, c.memory.reservation = ctx, s.Backend.Resources.ClientMemory.NewReservation(func() {
+		recordEviction()
+		abortAndCancel()
+	})
 	c.memory.reservation.IsPinned, c.memory.headroomBytes = c.memory.isPinned, s.Backend.Resources.ClientMemory.Limit/headroomDivisor
-	c.fetcher.initialize(s, c.abort)
+	c.fetcher.initialize(s, func() {
+		recordEviction()
+		c.abort()
+	})
 	defer c.login.close()
 	defer c.memory.reservation.Release()
 	defer c.fetcher.releaseMemory()
@@ -104,6 +122,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 			}
 		}
 	}
+	c.recordSuspectedLoss(sendError, receiveError)
 	return errors.Join(sendError, receiveError)
 }
 
@@ -119,12 +138,19 @@ func (c *connection) receiveRequests(ctx context.Context) error {
 		if err == nil && received.produce != nil && received.produce.acks == 0 && received.produce.unreadBatches != nil {
 			err = c.receiveParts(ctx, received)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			err = c.submitRequest(ctx, received)
 		}
-		if err := c.submitRequest(ctx, received); err != nil {
-			return err
+		switch {
+		case err == nil && c.login.failure == nil:
+			continue
+		case err == nil || isDisconnection(err):
+		case received == nil:
+			c.recordClose(refusal{apiName: noAPIName, clientHost: c.clientHost, cause: err})
+		default:
+			c.recordClose(refusal{apiName: received.key.Name(), clientHost: c.clientHost, clientID: received.clientID, cause: err})
 		}
+		return cmp.Or(err, c.login.failure)
 	}
 }
 
@@ -134,23 +160,26 @@ func (c *connection) submitRequest(ctx context.Context, received *request) error
 		return err
 	}
 	c.queue <- pendingResponse{received, respond}
-	return c.login.failure
+	return nil
 }
 
 func (c *connection) sendResponse(ctx context.Context, pending pendingResponse) error {
 	defer c.memory.release(pending.request.reservedBytes)
 	defer c.fetcher.pages.Release()
-	if c.isRedirected {
-		return errStaleTopics
-	}
 	key := pending.request.key
-	c.isSetUp = c.isSetUp || key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate
-	response, err := pending.respond(ctx)
-	if c.metrics.CountRequest(key.Name(), getErrorName(pending.request.firstErrorCode)); key == kmsg.Produce {
+	response, err := kmsg.Response(nil), errStaleTopics
+	if !c.isRedirected {
+		c.isSetUp = c.isSetUp || key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate
+		response, err = pending.respond(ctx)
+	}
+	if c.recordResult(pending.request, err); key == kmsg.Produce {
 		c.metrics.ObserveProduce(time.Since(pending.request.arrivalTime))
 	}
 	if response == nil || pending.request.isBare && pending.request.firstErrorCode != 0 {
 		return err
 	}
-	return c.writeResponse(ctx, pending.request, response)
+	if err = c.writeResponse(ctx, pending.request, response); err != nil && !isDisconnection(err) {
+		c.recordClose(refusal{apiName: key.Name(), clientHost: c.clientHost, clientID: pending.request.clientID, cause: err})
+	}
+	return err
 }

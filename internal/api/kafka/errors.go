@@ -1,7 +1,6 @@
 package kafkaapi
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -74,10 +73,12 @@ func (t errorTable) getCode(err error) int16 {
 	return t.defaultError.Code
 }
 
-// reportError returns the code of err for the response to r. The metrics get the first that is not 0.
+// reportError returns the code of err for the response to r. The metrics and the log get the first that is not 0.
 func (r *request) reportError(table errorTable, err error) int16 {
 	code := table.getCode(err)
-	r.firstErrorCode = cmp.Or(r.firstErrorCode, code)
+	if r.firstErrorCode == 0 {
+		r.firstErrorCode, r.firstError = code, err
+	}
 	return code
 }
 

@@ -26,7 +26,7 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 		return response
 	}
 	filter, now := c.newPartitionFilter(received), time.Now()
-	c.fetcher.closeUnusedStreams(now)
+	defer c.closeUnusedStreams(now)
 	query := fetchQuery{
 		maxBytes: int(body.MaxBytes), leaderEpoch: getLeaderEpoch(c.Backend.HistoryGuard.FindClusterID()),
 		wait: min(time.Duration(max(body.MaxWaitMillis, 0))*time.Millisecond, service.MaxWait),

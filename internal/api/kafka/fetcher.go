@@ -75,9 +75,14 @@ func (f *fetcher) openStream(selected partition, now time.Time) *stream {
 	return opened
 }
 
-func (f *fetcher) closeUnusedStreams(now time.Time) {
-	isFull := len(f.streams) > maxPartitionsPerConnection
-	maps.DeleteFunc(f.streams, func(_ partition, s *stream) bool { return isFull || now.Sub(s.requestTime) > redirectInterval })
+// closeUnusedStreams closes all if the connection has no memory for them.
+func (c *connection) closeUnusedStreams(now time.Time) {
+	streams := c.fetcher.streams
+	maps.DeleteFunc(streams, func(_ partition, s *stream) bool { return now.Sub(s.requestTime) > redirectInterval })
+	if c.streamCharge.resize(&c.memory, len(streams)) != nil {
+		clear(streams)
+		_ = c.streamCharge.resize(&c.memory, 0) // It fails only after an eviction, which closes the connection.
+	}
 }
 
 // fillStreams scans until one of the query's streams has an answer, or its wait ends.

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io"
 	"log/slog"
-	"math"
 	"net"
 	"slices"
 	"strings"
@@ -52,7 +51,7 @@ func listMembers(role service.Role, count int) (members []service.Member) {
 // newConfig describes the only gateway of a cluster with the topics scans and payments.
 func newConfig(log *servicetest.Log) Config {
 	backend := log.NewBackend()
-	backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: listMembers(service.RoleGateway, 1)}
+	backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true, Voters: make([]service.Endpoint, 3)}, Members: listMembers(service.RoleGateway, 1)}
 	backend.HistoryGuard.GetClusterID = func() event.ClusterID { return event.ClusterID{1} }
 	for _, name := range []string{"scans", "payments"} {
 		_, _, _ = backend.CreateTopic(context.Background(), service.Topic{Name: name, PartitionCount: 3}) // The registry is in memory.
@@ -146,18 +145,19 @@ type testBatch struct {
 
 // buildRequest takes each record as VALUE or as REQUEST_ID=VALUE.
 func (b testBatch) buildRequest(records ...string) *kmsg.ProduceRequest {
-	encoder := kafkarecord.Encoder{MaxBytes: maxProduceBytes}
+	batch := kmsg.RecordBatch{
+		Magic: 2, FirstTimestamp: b.unixMilli, ProducerID: b.producerID, ProducerEpoch: b.epoch, FirstSequence: b.sequence, NumRecords: int32(len(records)),
+	}
 	for _, text := range records {
 		parts := strings.Split(text, "=")
-		content := event.Event{Data: []byte(parts[len(parts)-1]), ProducerTime: event.NewProducerTime(b.unixMilli)}
+		record := kmsg.Record{Value: []byte(parts[len(parts)-1])}
 		for _, requestID := range parts[:len(parts)-1] {
-			content.Headers = append(content.Headers, event.Header{Name: kafkarecord.RequestIDHeader, Value: []byte(requestID)})
+			record.Headers = append(record.Headers, kmsg.Header{Key: kafkarecord.RequestIDHeader, Value: []byte(requestID)})
 		}
-		encoder.Add(&event.RecordView{Record: event.Record{Timestamp: math.MaxInt64, Event: content}})
+		record.Length = int32(len(record.AppendTo(nil)) - 1)
+		batch.Records = record.AppendTo(batch.Records)
 	}
-	var batch kmsg.RecordBatch
-	_ = batch.ReadFrom(encoder.Finish()[0].Bytes)
-	batch.ProducerID, batch.ProducerEpoch, batch.FirstSequence = b.producerID, b.epoch, b.sequence
+	batch.Length = int32(len(batch.AppendTo(nil)) - 12)
 	batch.CRC = int32(crc32.Checksum(batch.AppendTo(nil)[21:], crc32.MakeTable(crc32.Castagnoli)))
 	return &kmsg.ProduceRequest{Acks: -1, Topics: []kmsg.ProduceRequestTopic{{
 		Topic: cmp.Or(b.topic, event.WholeLogTopic), Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: b.partition, Records: batch.AppendTo(nil)}},

@@ -43,6 +43,7 @@ type request struct {
 	// authorizationError is why the grant lacks the scope of the request, or nil.
 	authorizationError error
 	firstErrorCode     int16
+	firstError         error
 	// fatalError closes the connection in place of a response that has no field for it.
 	fatalError error
 	// hasAwaitedCommit lets the batches of a Produce share one wait in checkOverlap.
@@ -75,6 +76,7 @@ func (r *request) decodeHeader(fields *kbin.Reader) {
 	}
 }
 
+// readRequest returns a request with every error after the request's first bytes. It may have only its key.
 func (c *connection) readRequest(ctx context.Context) (*request, error) {
 	if err := c.setReadTimeout(ctx, idleTimeout); err != nil {
 		return nil, err
@@ -82,19 +84,14 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 	c.metadataDelay.isBetweenRequests.Store(c.reader.Buffered() == 0)
 	prefix, err := c.reader.Peek(lengthBytes + 2)
 	c.metadataDelay.isBetweenRequests.Store(false)
-	if err != nil {
+	if c.isBetweenFrames = len(prefix) == 0; err != nil {
 		return nil, err
 	}
-	length, maxLength := int(binary.BigEndian.Uint32(prefix)), maxQueryBytes
-	if !c.login.isComplete() || c.login.expectsBareMessage {
-		maxLength = maxLoginBytes
-	} else if kmsg.Key(binary.BigEndian.Uint16(prefix[lengthBytes:])) == kmsg.Produce {
-		maxLength = maxProduceBytes
+	length, received := int(binary.BigEndian.Uint32(prefix)), &request{key: kmsg.Key(binary.BigEndian.Uint16(prefix[lengthBytes:]))}
+	if err := c.checkRequestLength(received.key, length); err != nil {
+		return received, err
 	}
-	if length > maxLength {
-		return nil, fmt.Errorf("the request has %d bytes and the limit is %d", length, maxLength)
-	}
-	received, frame := new(request), &frameReader{source: c.reader, remainingBytes: lengthBytes + length, err: c.setReadTimeout(ctx, transferTimeout)}
+	frame := &frameReader{source: c.reader, remainingBytes: lengthBytes + length, err: c.setReadTimeout(ctx, transferTimeout)}
 	if c.login.expectsBareMessage {
 		// With its length, the message is the body of version 0.
 		received.key, received.isBare, c.login.expectsBareMessage = kmsg.SASLAuthenticate, true, false
@@ -105,14 +102,16 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 	if received.key == kmsg.Produce {
 		received.produce = (&produceDecoder{frameReader: frame, received: received, memory: &c.memory}).decodeRequest()
 		c.metadataDelay.recordProduce(received.produce.acks, received.produce.timeout)
+		if c.unacknowledgedClientID = nil; received.produce.acks == 0 && frame.err == nil {
+			c.unacknowledgedClientID = new(received.clientID)
+		}
 	} else if frame.err == nil {
 		frame.err = received.reserveMemory(&c.memory, length)
-		received.body = frame.readBytes(frame.remainingBytes)
+		if received.body = frame.readBytes(frame.remainingBytes); frame.err == nil {
+			frame.err = c.reserveEntries(received)
+		}
 	}
-	if err := c.recordArrival(received); err != nil {
-		return nil, err
-	}
-	return received, frame.err
+	return received, cmp.Or(c.recordArrival(received), frame.err)
 }
 
 func (c *connection) recordArrival(received *request) error {

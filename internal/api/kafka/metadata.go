@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -28,6 +29,8 @@ func (c *connection) serveMetadata(ctx context.Context, received *request, body 
 				partitions = append(partitions, template)
 			}
 			result.TopicID, result.Partitions, operations = getTopicID(found.Name), partitions[:found.PartitionCount], topicOperations
+			// Patterns omit internal topics. One that matched the whole log would get each record twice.
+			result.IsInternal = found.Name == event.WholeLogTopic || event.IsReservedTopic(found.Name)
 		}
 		result.AuthorizedOperations = operations.encodeOperations(received.grant, body.IncludeTopicAuthorizedOperations)
 		response.Topics = append(response.Topics, result)

@@ -2,7 +2,6 @@ package kafkaapi
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -126,7 +125,8 @@ func (c *connection) writeFrames(ctx context.Context, frames []byte) error {
 		_ = c.socket.SetWriteDeadline(time.Now().Add(transferTimeout)) // Write reports a closed socket.
 	}
 	_, err := c.socket.Write(frames)
-	if c.memory.waitsForCapacity.Load() && (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)) {
+	if c.memory.waitsForCapacity.Load() && isReset(err) {
+		c.hasSeenReset = true
 		return nil
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -60,7 +61,7 @@ func (s *server) findRequestedTopics(ctx context.Context, received *request, bod
 
 func (s *server) findNamedTopic(ctx context.Context, filter *partitionFilter, name string, mayCreate bool) requestedTopic {
 	found, err := filter.admitTopic(ctx, name)
-	if errors.Is(err, kerr.UnknownTopicOrPartition) && mayCreate {
+	if errors.Is(err, kerr.UnknownTopicOrPartition) && mayCreate && !event.IsReservedTopic(name) {
 		found, err = s.Backend.ResolveTopic(ctx, name)
 	}
 	if err != nil {

@@ -41,7 +41,8 @@ type testPosition struct {
 // fetchPartitions advances the positions as franz-go does.
 func (c *testConn) fetchPartitions(maxBytes int32, positions ...*testPosition) {
 	body := &kmsg.FetchRequest{MaxBytes: 2 * maxBytes, Topics: mapSlice(positions, func(p *testPosition) kmsg.FetchRequestTopic {
-		return kmsg.FetchRequestTopic{TopicID: getTopicID(p.topic), Partitions: []kmsg.FetchRequestTopicPartition{{Partition: p.index, FetchOffset: p.offset, PartitionMaxBytes: maxBytes}}}
+		requested := kmsg.FetchRequestTopicPartition{Partition: p.index, FetchOffset: p.offset, PartitionMaxBytes: maxBytes, HighWatermark: math.MaxInt64}
+		return kmsg.FetchRequestTopic{TopicID: getTopicID(p.topic), Partitions: []kmsg.FetchRequestTopicPartition{requested}}
 	})}
 	for i, topic := range c.roundTrip(body).(*kmsg.FetchResponse).Topics {
 		p := positions[i]

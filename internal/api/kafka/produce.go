@@ -97,7 +97,8 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 	received.overlapBudget = lookupBudget{batchCount: len(batches)}
 	for i, produced := range body.batches {
 		pending := &pendingBatch{producedBatch: produced, omitsAnswer: body.acks == 0}
-		_, err := produce.filter.admitPartition(ctx, produced.topic, produced.partition)
+		selected, err := produce.filter.admitPartition(ctx, produced.topic, produced.partition)
+		err = cmp.Or(err, checkBatchBytes(selected.topic, len(produced.encoded)))
 		// A refused batch joins its run too, so that its successors are refused.
 		if batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body)); !errors.Is(err, errRepeatedPartition) {
 			pending.err = cmp.Or(pending.err, c.joinRun(pending))
@@ -132,8 +133,8 @@ func (c *connection) evictRuns() error {
 			return !run.isIdempotent() || run.answeredRecordCount.Load() == run.recordCount
 		})
 	}
-	if len(c.producerRuns) > maxUnansweredRuns {
-		return fmt.Errorf("%d partitions have pending or failed batches, and the limit is %d", len(c.producerRuns), maxUnansweredRuns)
+	if err := c.runCharge.resize(&c.memory, len(c.producerRuns)); err != nil {
+		return fmt.Errorf("too many partitions have pending or failed batches: %w", err)
 	}
 	return nil
 }

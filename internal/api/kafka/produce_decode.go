@@ -1,7 +1,7 @@
 package kafkaapi
 
 import (
-	"fmt"
+	"cmp"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -40,9 +40,11 @@ type produceDecoder struct {
 	memory     *connectionMemory
 	body       produceRequest
 	topicCount int
-	// submitPart, unless nil, takes the decoded batches before the request's reservation exceeds partBytes.
+	// submitPart, unless nil, takes the decoded batches before the request's reservation exceeds keptBytes by partBytes.
 	submitPart func(part produceRequest) error
 	partBytes  int
+	// keptBytes is what the results of earlier parts take.
+	keptBytes int
 	// restartTimeout follows each reservation for a request with acks=0, so that transferTimeout excludes the member's waits.
 	restartTimeout func() error
 }
@@ -52,7 +54,7 @@ func (d *produceDecoder) decodeRequest() *produceRequest {
 		if d.received.version >= 3 {
 			d.body.transactionalID = new(d.readString(fields))
 		}
-		d.body.acks, d.body.timeout, d.topicCount = fields.Int16(), time.Duration(fields.Int32())*time.Millisecond, d.readLength(fields)
+		d.body.acks, d.body.timeout, d.topicCount = fields.Int16(), time.Duration(fields.Int32())*time.Millisecond, d.received.readLength(fields)
 	})
 	if d.memory.waitsForCapacity.Store(d.body.acks == 0); d.body.acks == 0 || d.remainingBytes > maxBufferedShares*d.memory.headroomBytes {
 		d.body.unreadBatches = d
@@ -66,10 +68,9 @@ func (d *produceDecoder) decodeBatches() {
 	for entryCount := 0; d.topicCount > 0 && d.err == nil; d.topicCount-- {
 		var topic string
 		var partitionCount int
-		d.readFields(func(fields *kbin.Reader) { topic, partitionCount = d.readString(fields), d.readLength(fields) })
-		if entryCount += 1 + partitionCount; entryCount > maxProduceEntries {
-			d.err = fmt.Errorf("the Produce has over %d topics and partitions", maxProduceEntries)
-		} else if d.err == nil {
+		d.readFields(func(fields *kbin.Reader) { topic, partitionCount = d.readString(fields), d.received.readLength(fields) })
+		entryCount += 1 + partitionCount
+		if d.err = cmp.Or(d.err, d.memory.checkRequestShare(entryCount, entryCount*appendOverheadBytes)); d.err == nil {
 			d.err = d.reserveMemory(len(topic) + partitionCount*appendOverheadBytes)
 		}
 		for ; partitionCount > 0 && d.err == nil; partitionCount-- {
@@ -82,10 +83,11 @@ func (d *produceDecoder) decodeBatches() {
 
 func (d *produceDecoder) decodeBatch(topic string) {
 	batch, length := producedBatch{topic: topic}, 0
-	d.readFields(func(fields *kbin.Reader) { batch.partition, length = fields.Int32(), d.readLength(fields) })
+	d.readFields(func(fields *kbin.Reader) { batch.partition, length = fields.Int32(), d.received.readLength(fields) })
 	keptLength := min(length, kafkarecord.HeaderBytes)
-	if d.err == nil && d.submitPart != nil && len(d.body.batches) > 0 && d.received.reservedBytes+length > d.partBytes {
+	if d.err == nil && d.submitPart != nil && len(d.body.batches) > 0 && d.received.reservedBytes+length > d.keptBytes+d.partBytes {
 		d.err, d.body.batches = d.submitPart(d.body), nil
+		d.keptBytes = d.received.reservedBytes
 	}
 	if d.err == nil && length <= kafkarecord.MaxBatchBytes {
 		if batch.memoryError = d.reserveMemory(length); batch.memoryError == nil {
@@ -109,20 +111,9 @@ func (d *produceDecoder) reserveMemory(byteCount int) error {
 	return d.restartTimeout()
 }
 
-// readLength returns 0 for null.
-func (d *produceDecoder) readLength(fields *kbin.Reader) int {
-	if d.received.isFlexible {
-		return max(int(fields.Uvarint())-1, 0)
-	}
-	return max(int(fields.Int32()), 0)
-}
-
 // readString returns "" for null.
 func (d *produceDecoder) readString(fields *kbin.Reader) string {
-	if d.received.isFlexible {
-		return string(fields.Span(d.readLength(fields)))
-	}
-	return string(fields.Span(max(int(fields.Int16()), 0)))
+	return string(fields.Span(d.received.readStringLength(fields)))
 }
 
 func (d *produceDecoder) skipTags() {

@@ -143,3 +143,19 @@ func TestResendIsComparedWhilePinnedRequestsFillTheMemory(t *testing.T) {
 	requireNoError(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
 	conn.sendBatch(testBatch{producerID: 1, unixMilli: 1}, record).expectOffset(0)
 }
+
+func TestConsumerGetsTheRequestIDUnderAHeaderThatIsSafeToForward(t *testing.T) {
+	log := servicetest.NewLog()
+	conn := dialNewServer(t, newConfig(log))
+	conn.sendBatch(testBatch{topic: "scans", producerID: -1}, "id=a").expectOffset(0)
+	requested := []kmsg.FetchRequestTopic{{TopicID: getTopicID("scans"), Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: 1000}}}}
+	fetched := conn.roundTrip(&kmsg.FetchRequest{MaxBytes: 1000, Topics: requested}).(*kmsg.FetchResponse).Topics[0].Partitions[0].RecordBatches
+	if !strings.Contains(string(fetched), "quorlog-origin-id\x04id") {
+		t.Fatalf("the batch is %q, expected the request ID in quorlog-origin-id", fetched)
+	}
+	for i, topic := range []string{"scans", "scans", "payments"} {
+		conn.sendRequest(&kmsg.ProduceRequest{Acks: -1, Topics: []kmsg.ProduceRequestTopic{{Topic: topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: fetched}}}}})
+		conn.expectOffset(int64(i + 1))
+	}
+	requireValues(t, log, "a", "a", "a", "a")
+}

@@ -3,6 +3,7 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -29,6 +30,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Registry gets the metrics.
 	Registry metrics.Registry
+	// Losses, unless nil, gets the connections that may have lost records.
+	Losses *LossReport
 	// InspectBroker, unless nil, asks the member at a native address for its state.
 	InspectBroker func(ctx context.Context, address string) (BrokerState, error)
 }
@@ -39,6 +42,7 @@ type server struct {
 	coordinator       *kafkagroup.Coordinator
 	partitionEnds     partitionEnds
 	metrics           *metrics.Kafka
+	refusalLog        refusalLog
 	connectionCount   atomic.Uint32
 	topicList         *topicList
 	savedTimeSearches *lru.Cache[timeSearchKey, timeSearchProgress]
@@ -54,6 +58,8 @@ func newServer(config Config) *server {
 	s.acknowledgedEnds, _ = lru.New[string, kafkastate.Sequence](maxAcknowledgedEnds)
 	s.comparisonMemory = &budget.Budget{Limit: config.Backend.Resources.ClientMemory.Limit / comparisonMemoryDivisor, Granularity: budget.UnreservedBytes, EvictionAge: overloadTimeout}
 	s.topology.inspectBroker = config.InspectBroker
+	s.Losses = cmp.Or(s.Losses, new(LossReport))
+	s.refusalLog.logger, s.refusalLog.byKind = config.Logger, map[[2]string]*refusalLogState{}
 	s.partitionEnds.finder = config.Backend.PartitionEndFinder
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned})
 	s.metrics = config.Registry.RegisterKafka(s.coordinator)
@@ -77,6 +83,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 		}
 		descriptor := budget.ClientDescriptors.NewReservation(nil)
 		if !descriptor.Resize(1) {
+			s.recordClose(refusal{apiName: noAPIName, clientHost: socket.RemoteAddr().String(), cause: errNoDescriptors})
 			enableReset(socket)
 			socket.Close()
 			continue

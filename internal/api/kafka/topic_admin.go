@@ -1,7 +1,6 @@
 package kafkaapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,43 +15,60 @@ import (
 
 var (
 	errTopicDeletion   = fmt.Errorf("a topic is a view of an append-only log, and cannot be deleted: %w", kerr.TopicDeletionDisabled)
-	errPartitionChange = fmt.Errorf("a topic's partition count is fixed, so that each key stays in one partition; create another topic: %w", kerr.InvalidPartitions)
+	errPartitionChange = fmt.Errorf("a topic's partition count is fixed, so that each key stays in one partition; create another topic: %w", kerr.PolicyViolation)
 )
 
-// serveCreateTopics ignores replication factors, replicas and configs, which are those of the log.
 func (c *connection) serveCreateTopics(ctx context.Context, received *request, body *kmsg.CreateTopicsRequest) kmsg.Response {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
+	voterCount := len(c.Backend.GetStatus().Voters)
 	return &kmsg.CreateTopicsResponse{Topics: mapSlice(body.Topics, func(requested kmsg.CreateTopicsRequestTopic) kmsg.CreateTopicsResponseTopic {
 		result := kmsg.NewCreateTopicsResponseTopic()
-		created := service.Topic{Name: requested.Topic, PartitionCount: int(requested.NumPartitions)}
-		if requested.NumPartitions == -1 {
-			created.PartitionCount = cmp.Or(len(requested.ReplicaAssignment), service.DefaultPartitionCount)
+		created, err := c.checkTopicCreation(ctx, received, requested, voterCount)
+		if err == nil && !body.ValidateOnly {
+			err = c.createTopic(ctx, created)
 		}
-		err := c.createTopic(ctx, received, created, body.ValidateOnly)
-		if result.Topic, result.ErrorCode, result.ErrorMessage = created.Name, received.reportError(adminErrors, err), getErrorMessage(err); err == nil {
-			result.TopicID, result.NumPartitions, result.ReplicationFactor = getTopicID(created.Name), int32(created.PartitionCount), max(requested.ReplicationFactor, 1)
-			result.Configs = mapSlice(topicConfigs, func(current fixedConfig) kmsg.CreateTopicsResponseTopicConfig {
-				return kmsg.CreateTopicsResponseTopicConfig{Name: current.name, Value: &current.value, ReadOnly: true, Source: int8(kmsg.ConfigSourceDefaultConfig)}
+		result.Topic, result.ErrorCode, result.ErrorMessage = requested.Topic, received.reportError(adminErrors, err), getErrorMessage(err)
+		if err == nil {
+			result.TopicID, result.NumPartitions, result.ReplicationFactor = getTopicID(created.Name), int32(created.PartitionCount), int16(voterCount)
+			result.Configs = mapSlice(listTopicConfigs(created), func(current describedConfig) kmsg.CreateTopicsResponseTopicConfig {
+				return kmsg.CreateTopicsResponseTopicConfig{Name: current.name, Value: &current.value, ReadOnly: true, Source: int8(current.source)}
 			})
 		}
 		return result
 	})}
 }
 
-func (s *server) createTopic(ctx context.Context, received *request, created service.Topic, validatesOnly bool) error {
+func (s *server) checkTopicCreation(ctx context.Context, received *request, requested kmsg.CreateTopicsRequestTopic, voterCount int) (service.Topic, error) {
+	created := service.Topic{Name: requested.Topic, PartitionCount: int(requested.NumPartitions)}
+	if requested.NumPartitions == -1 {
+		created.PartitionCount = service.DefaultPartitionCount
+	}
 	existing, err := s.newPartitionFilter(received).admitTopic(ctx, created.Name)
 	switch {
 	case err == nil:
-		return fmt.Errorf("topic %q exists, with %d partitions: %w", existing.Name, existing.PartitionCount, kerr.TopicAlreadyExists)
+		err = fmt.Errorf("topic %q exists, with %d partitions: %w", existing.Name, existing.PartitionCount, kerr.TopicAlreadyExists)
 	case !errors.Is(err, kerr.UnknownTopicOrPartition):
-		return err
+	case event.IsReservedTopic(created.Name):
+		err = fmt.Errorf("the name %q is reserved for one of Kafka's internal topics; use another: %w", created.Name, kerr.InvalidTopicException)
 	case created.PartitionCount < 1 || created.PartitionCount > event.MaxPartitionCount:
-		return fmt.Errorf("the partition count is %d; use 1 to %d: %w", created.PartitionCount, event.MaxPartitionCount, kerr.InvalidPartitions)
+		err = fmt.Errorf("the partition count is %d; use 1 to %d: %w", created.PartitionCount, event.MaxPartitionCount, kerr.InvalidPartitions)
+	case voterCount == 0:
+		err = problem.Errorf(problem.NoQuorum, "this member knows no voter yet")
+	case len(requested.ReplicaAssignment) > 0:
+		err = fmt.Errorf("all voters store all partitions; state a partition count instead of replicas: %w", kerr.InvalidReplicaAssignment)
+	case requested.ReplicationFactor < -1 || int(requested.ReplicationFactor) > voterCount:
+		err = fmt.Errorf("the replication factor is %d, and the cluster stores each record on its %d voters; use at most that, or -1: %w",
+			requested.ReplicationFactor, voterCount, kerr.InvalidReplicationFactor)
+	default:
+		if created.KafkaConfigs, err = encodeTopicConfigs(requested.Configs, configTarget{created.Name, voterCount}); err == nil {
+			err = s.checkTopicQuota(ctx, received)
+		}
 	}
-	if err := s.checkTopicQuota(ctx, received); err != nil || validatesOnly {
-		return err
-	}
+	return created, err
+}
+
+func (s *server) createTopic(ctx context.Context, created service.Topic) error {
 	_, isCreated, err := s.Backend.CreateTopic(ctx, created)
 	if err == nil && !isCreated || errors.Is(err, problem.VersionConflict) {
 		return kerr.TopicAlreadyExists
@@ -82,8 +98,16 @@ func (c *connection) serveDeleteTopics(_ context.Context, received *request, bod
 	})}
 }
 
-func (c *connection) serveCreatePartitions(_ context.Context, received *request, body *kmsg.CreatePartitionsRequest) kmsg.Response {
+// serveCreatePartitions answers INVALID_PARTITIONS only if the topic has the requested partitions, because tools take that for success.
+func (c *connection) serveCreatePartitions(ctx context.Context, received *request, body *kmsg.CreatePartitionsRequest) kmsg.Response {
+	filter := c.newPartitionFilter(received)
 	return &kmsg.CreatePartitionsResponse{Topics: mapSlice(body.Topics, func(requested kmsg.CreatePartitionsRequestTopic) kmsg.CreatePartitionsResponseTopic {
-		return kmsg.CreatePartitionsResponseTopic{Topic: requested.Topic, ErrorCode: received.reportError(adminErrors, errPartitionChange), ErrorMessage: getErrorMessage(errPartitionChange)}
+		existing, err := filter.admitTopic(ctx, requested.Topic)
+		if err == nil && int(requested.Count) > existing.PartitionCount {
+			err = errPartitionChange
+		} else if err == nil {
+			err = fmt.Errorf("topic %q already has %d partitions: %w", existing.Name, existing.PartitionCount, kerr.InvalidPartitions)
+		}
+		return kmsg.CreatePartitionsResponseTopic{Topic: requested.Topic, ErrorCode: received.reportError(adminErrors, err), ErrorMessage: getErrorMessage(err)}
 	})}
 }

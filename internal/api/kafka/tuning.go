@@ -6,8 +6,17 @@ import "time"
 const (
 	// maxPipelinedRequests exceeds the five of an idempotent producer.
 	maxPipelinedRequests = 32
-	// maxQueryBytes bounds all requests but Produce. kmsg can allocate about 100 times the size of what it decodes.
-	maxQueryBytes = 64 << 10
+	// maxSmallQueryBytes bounds the requests that are charged only for their length, and so all but Produce and those of requestLayouts.
+	maxSmallQueryBytes = 64 << 10
+	// maxLargeQueryBytes bounds those of requestLayouts. It holds a Fetch of 500,000 partitions.
+	maxLargeQueryBytes = 16 << 20
+	// queryEntryBytes is about what one partition of a Fetch takes in the decoded request, the scan and the response.
+	queryEntryBytes = 512
+	// maxPartitionsPerConnection is the number of partitions for which a connection keeps state between requests without a
+	// charge, as a producer and as a consumer. It covers 1,000 topics of 12 partitions. Losing that state costs only time.
+	maxPartitionsPerConnection = 16 << 10
+	// maxChargedPartitions bounds that state. It covers 1,000 topics of event.MaxPartitionCount partitions.
+	maxChargedPartitions = 256 << 10
 	// maxLoginBytes bounds the requests of a client that has not authenticated.
 	maxLoginBytes = 8 << 10
 	// transferTimeout bounds the arrival of a request and the sending of a response.
@@ -27,12 +36,8 @@ const (
 const (
 	// maxProduceBytes exceeds the 100 MiB that franz-go and sarama put in a request by default.
 	maxProduceBytes = 128 << 20
-	// maxProduceEntries bounds the topics and partitions of a Produce together.
-	maxProduceEntries = 4096
-	// maxUnansweredRuns bounds the partitions of a connection that have a pending or failed batch. More close the connection.
-	maxUnansweredRuns = 4 * maxPartitionsPerConnection
 	// maxAcknowledgedEnds bounds the partitions of producers that can reconnect without a refusal by checkOrder.
-	maxAcknowledgedEnds = 4096
+	maxAcknowledgedEnds = maxPartitionsPerConnection
 	// appendOverheadBytes is charged for each batch and each append, beyond its payload.
 	appendOverheadBytes = 512
 	// splitWindowBytes bounds the unanswered appends of a connection's split batches. With their overhead, it stays within
@@ -68,9 +73,6 @@ const (
 	// streamActivityTimeout is how long scans serve a partition after its last Fetch. Java and librdkafka
 	// omit a partition from their requests while they have records of it.
 	streamActivityTimeout = 5 * time.Second
-	// maxPartitionsPerConnection bounds the partitions for which a connection keeps state between
-	// requests, as a producer and as a consumer. Losing that state costs only time.
-	maxPartitionsPerConnection = 4096
 
 	// endWindowEvents is about one second of peak load. See getMinEndOffset.
 	endWindowEvents = 1 << 16
@@ -94,6 +96,16 @@ const (
 	maxSavedTimeSearches = 4096
 	// searchGrowthFactor multiplies the event count from each step of a search to the next.
 	searchGrowthFactor = 8
+)
+
+// Reports of refusals and losses.
+const (
+	// refusalLogInterval separates the log lines of one API and error. The metrics count all.
+	refusalLogInterval = 10 * time.Second
+	// lossWarningDuration is how long the status names a producer with acks=0 after its connection broke.
+	lossWarningDuration = time.Hour
+	// maxLoggedClientIDBytes bounds a client ID in the log and in a warning.
+	maxLoggedClientIDBytes = 200
 )
 
 // Logins.

@@ -10,7 +10,7 @@ import (
 // Kafka measures a member's Kafka API.
 type Kafka struct {
 	requests, producedRecords, fetchedRecords *prometheus.CounterVec
-	scannedEvents                             prometheus.Counter
+	scannedEvents, suspectedLosses            prometheus.Counter
 	produceDuration                           prometheus.Observer
 }
 
@@ -31,10 +31,11 @@ func (r Registry) RegisterKafka(groups KafkaGroups) *Kafka {
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "quorlog_kafka_rebalances_total", Help: "Generations of groups that this member has started."},
 		func() float64 { return float64(groups.CountRebalances()) })
 	return &Kafka{
-		requests:        newCounters("quorlog_kafka_requests_total", "Kafka requests, by API and by the first error of the response, or NONE.", "api", "error"),
+		requests:        newCounters("quorlog_kafka_requests_total", "Kafka requests, by API and by the first error of the response, CONNECTION_CLOSED or NONE.", "api", "error"),
 		producedRecords: newCounters("quorlog_kafka_produced_records_total", "Records that this member acknowledged to Kafka producers, resends included.", "topic"),
 		fetchedRecords:  newCounters("quorlog_kafka_fetched_records_total", "Records that this member sent to Kafka consumers.", "topic"),
 		scannedEvents:   newCounters("quorlog_kafka_scanned_events_total", "Events of the log among which this member searched for those records.").WithLabelValues(),
+		suspectedLosses: newCounters("quorlog_kafka_unacknowledged_breaks_total", "Connections of producers with acks=0 that broke, and so may have lost records.").WithLabelValues(),
 		produceDuration: r.NewDurationHistogram("quorlog_kafka_produce_duration_seconds", "Time from a Produce request's arrival to its answer."),
 	}
 }
@@ -59,3 +60,6 @@ func (k *Kafka) CountFetchedRecords(topic string, recordCount int) {
 
 // CountScannedEvents takes the events of a page, whether or not a consumer gets them.
 func (k *Kafka) CountScannedEvents(eventCount int) { k.scannedEvents.Add(float64(eventCount)) }
+
+// CountSuspectedLoss counts a broken connection of a producer with acks=0.
+func (k *Kafka) CountSuspectedLoss() { k.suspectedLosses.Inc() }

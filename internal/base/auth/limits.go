@@ -17,11 +17,13 @@ type Limits struct {
 	RequestIDPrefix string `json:"request_id_prefix,omitempty"`
 	// CursorPrefix must start the name of each cursor and Kafka group that the token uses.
 	CursorPrefix string `json:"cursor_prefix,omitempty"`
+	// RequiresRequestID refuses Kafka records without a request ID of their own.
+	RequiresRequestID bool `json:"require_request_id,omitempty"`
 }
 
 // IsLimited reports whether any field is set.
 func (l Limits) IsLimited() bool {
-	return len(l.Topics) > 0 || l.RequestIDPrefix != "" || l.CursorPrefix != ""
+	return len(l.Topics) > 0 || l.RequestIDPrefix != "" || l.CursorPrefix != "" || l.RequiresRequestID
 }
 
 // encode writes:
@@ -36,12 +38,13 @@ func (l Limits) encode(encoder *wire.Encoder) {
 	encoder.PutString(l.CursorPrefix)
 }
 
-func decodeLimits(decoder *wire.Decoder) (decoded Limits) {
+func decodeLimits(decoder *wire.Decoder, version ClaimsVersion) (decoded Limits) {
+	decoded.RequiresRequestID = version == requestIDClaimsVersion
 	for range decoder.ReadCount() {
 		decoded.Topics = append(decoded.Topics, decoder.ReadString())
 	}
 	if decoded.RequestIDPrefix, decoded.CursorPrefix = decoder.ReadString(), decoder.ReadString(); !decoded.IsLimited() {
-		decoder.Failf("claims of version %d have no limit", limitedClaimsVersion)
+		decoder.Failf("claims of version %d have no limit", version)
 	}
 	return decoded
 }
@@ -96,6 +99,9 @@ func (g *Grant) AuthorizeAppend(request *event.Append) error {
 				return err
 			}
 		}
+	}
+	if g != nil && g.claims.RequiresRequestID && strings.HasPrefix(request.RequestID, event.KafkaIDPrefix) {
+		return problem.Errorf(problem.Forbidden, "the token %q requires request IDs; set the header quorlog-request-id on every record", g.claims.Name)
 	}
 	return g.AuthorizeRequestID(request.RequestID)
 }

@@ -30,6 +30,8 @@ type ClaimsVersion uint8
 const (
 	unlimitedClaimsVersion ClaimsVersion = 1
 	limitedClaimsVersion   ClaimsVersion = 2
+	// requestIDClaimsVersion has the encoding of the second, and stands for Limits.RequiresRequestID. It needs feature level 4.
+	requestIDClaimsVersion ClaimsVersion = 3
 )
 
 var tokenEncoding = base64.RawURLEncoding.Strict()
@@ -89,7 +91,10 @@ func (c Claims) isKeyHolder() bool { return len(c.Scopes) == 1 && c.Scopes[0] ==
 
 // GetVersion returns the version that must precede the output of Encode.
 func (c Claims) GetVersion() ClaimsVersion {
-	if c.IsLimited() {
+	switch {
+	case c.RequiresRequestID:
+		return requestIDClaimsVersion
+	case c.IsLimited():
 		return limitedClaimsVersion
 	}
 	return unlimitedClaimsVersion
@@ -115,8 +120,8 @@ func (c Claims) Encode(encoder *wire.Encoder) {
 
 // DecodeClaims reads what Encode wrote.
 func DecodeClaims(decoder *wire.Decoder, version ClaimsVersion) (decoded Claims) {
-	if version != unlimitedClaimsVersion {
-		decoder.CheckVersion("token", uint32(version), uint32(limitedClaimsVersion))
+	if version != unlimitedClaimsVersion && version != limitedClaimsVersion {
+		decoder.CheckVersion("token", uint32(version), uint32(requestIDClaimsVersion))
 	}
 	copy(decoded.ID[:], decoder.ReadRaw(len(decoded.ID)))
 	decoded.KeyID, decoded.Cluster, decoded.Name = decoder.ReadString(), decoder.ReadString(), decoder.ReadString()
@@ -126,8 +131,8 @@ func DecodeClaims(decoder *wire.Decoder, version ClaimsVersion) (decoded Claims)
 	for range decoder.ReadCount() {
 		decoded.Scopes = append(decoded.Scopes, Scope(decoder.ReadString()))
 	}
-	if version == limitedClaimsVersion {
-		decoded.Limits = decodeLimits(decoder)
+	if version != unlimitedClaimsVersion {
+		decoded.Limits = decodeLimits(decoder, version)
 	}
 	return decoded
 }

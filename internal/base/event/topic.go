@@ -29,6 +29,12 @@ func ValidateTopic(name string) error {
 	return nil
 }
 
+// IsReservedTopic reports whether name is that of one of Kafka's internal topics, which tools read in Kafka's own formats. No such
+// topic is created. It decides the replicated state, so a change needs a new feature level.
+func IsReservedTopic(name string) bool {
+	return name == "__consumer_offsets" || name == "__transaction_state" || name == "__share_group_state" || name == "__cluster_metadata"
+}
+
 // topicPartition is an event's topic and the partition that its producer chose.
 //
 // Invariant: partition is zero if topic is empty, and topic is not WholeLogTopic.

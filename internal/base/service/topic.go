@@ -18,6 +18,8 @@ type Topic struct {
 	PartitionCount int    `json:"partition_count"`
 	// FirstOffset is not after the topic's first event. The registry sets it.
 	FirstOffset event.Offset `json:"first_offset"`
+	// KafkaConfigs is set and read only through the Kafka API. It needs feature level 4.
+	KafkaConfigs string `json:"-"`
 }
 
 // Normalize validates a requested topic, and replaces a PartitionCount of 0 with the default. Its errors are *problem.Error.

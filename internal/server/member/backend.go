@@ -67,6 +67,7 @@ func (a roleAdapter) GetStatus() service.Status {
 	// `quorlog status` asks only voters, so the leader warns for the other members.
 	status.Warnings = append(status.Warnings, a.host.Membership.ListWarnings(status.State == service.StateLeader)...)
 	status.StatedVoters = a.host.Uplink.GetStatedVoters()
+	status.Warnings = append(status.Warnings, a.host.kafkaLosses.ListWarnings()...)
 	if status.Role != service.RoleFollower {
 		status.Appends = a.countAppends()
 	}

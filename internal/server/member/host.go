@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	kafkaapi "github.com/quorlog/quorlog/internal/api/kafka"
 	"github.com/quorlog/quorlog/internal/api/metrics"
 	"github.com/quorlog/quorlog/internal/base/background"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -32,9 +33,10 @@ type Host struct {
 	// HTTPURL is where clients reach the HTTP API.
 	HTTPURL string
 
-	startTime time.Time
-	sockets   *sockets
-	gossip    gossipSwitch
+	startTime   time.Time
+	sockets     *sockets
+	gossip      gossipSwitch
+	kafkaLosses kafkaapi.LossReport
 	// log is nil before NewFeed.
 	log *feed.Log
 	// seedWarning, unless nil, is why the member has not joined a cluster, or may have joined the wrong one.

@@ -11,11 +11,14 @@ import (
 
 // EncodeTopic returns the value of the topic's key:
 //
-//	partition count uvarint | first offset uvarint
+//	partition count uvarint | first offset uvarint | [Kafka configs bytes]
 func EncodeTopic(topic service.Topic) []byte {
 	var encoder wire.Encoder
 	encoder.PutUvarint(uint64(topic.PartitionCount))
 	encoder.PutUvarint(uint64(topic.FirstOffset))
+	if topic.KafkaConfigs != "" {
+		encoder.PutString(topic.KafkaConfigs)
+	}
 	return encoder.Buffer
 }
 
@@ -26,16 +29,20 @@ func DecodeTopic(entry service.StateEntry) (service.Topic, error) {
 	if count < 1 || count > event.MaxPartitionCount {
 		decoder.Failf("the partition count is %d", count)
 	}
+	decoded := service.Topic{Name: strings.TrimPrefix(entry.Key, TopicPrefix), PartitionCount: int(count), FirstOffset: firstOffset}
+	if decoder.Len() > 0 {
+		decoded.KafkaConfigs = decoder.ReadString()
+	}
 	if err := decoder.Finish(); err != nil {
 		return service.Topic{}, fmt.Errorf("decode %q: %w", entry.Key, err)
 	}
-	return service.Topic{Name: strings.TrimPrefix(entry.Key, TopicPrefix), PartitionCount: int(count), FirstOffset: firstOffset}, nil
+	return decoded, nil
 }
 
 // registerTopics creates the topics whose first event is in batch, while fewer than event.MaxAutomaticTopics exist.
 func (m *Machine) registerTopics(batch event.Batch) {
 	for name := range batch.IterateTopics {
-		if _, exists := m.entries[TopicPrefix+name]; exists {
+		if _, exists := m.entries[TopicPrefix+name]; exists || m.featureLevel >= wire.FeatureLevel4 && event.IsReservedTopic(name) {
 			continue
 		}
 		if m.usages[findNamespace(TopicPrefix)].keyCount >= event.MaxAutomaticTopics {

@@ -22,6 +22,9 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	if record.IsLimited() && s.GetFeatureLevel() < wire.FeatureLevel2 {
 		return problem.Errorf(problem.InvalidRequest, "a token with limits needs feature level 2; upgrade the members that `quorlog status` names")
 	}
+	if record.RequiresRequestID && s.GetFeatureLevel() < wire.FeatureLevel4 {
+		return problem.Errorf(problem.InvalidRequest, "--require-request-id needs feature level 4; upgrade the members that `quorlog status` names")
+	}
 	write := service.StateWrite{Key: keyPrefix + record.ID.String(), Value: encoded}
 	if !record.IsRevoked {
 		// The key must be absent, or a delayed registration would undo a revocation.

@@ -118,6 +118,9 @@ func (r *Registry) getOrInsertTopic(ctx context.Context, requested service.Topic
 
 // insertTopic returns problem.VersionConflict if a writer or an event registers the name first.
 func (r *Registry) insertTopic(ctx context.Context, inserted service.Topic, maxTopicCount int) (service.Topic, error) {
+	if event.IsReservedTopic(inserted.Name) {
+		return service.Topic{}, problem.Errorf(problem.InvalidRequest, "the name %q is reserved for one of Kafka's internal topics; use another", inserted.Name)
+	}
 	commit, err := r.log.ConfirmCommit(ctx)
 	if err != nil {
 		return service.Topic{}, err
@@ -125,6 +128,10 @@ func (r *Registry) insertTopic(ctx context.Context, inserted service.Topic, maxT
 	// The member has now heard from a leader. One of v0.1.0 would answer the write with an unrelated error.
 	if r.getFeatureLevel() < wire.FeatureLevel2 {
 		return service.Topic{}, event.ErrTopicsUnsupported
+	}
+	if inserted.KafkaConfigs != "" && r.getFeatureLevel() < wire.FeatureLevel4 {
+		return service.Topic{}, problem.Errorf(problem.InvalidRequest,
+			"a topic with configs other than the defaults needs feature level 4; upgrade the members that `quorlog status` names")
 	}
 	switch entries, err := r.state.ListState(ctx, logstate.TopicPrefix); {
 	case err != nil:

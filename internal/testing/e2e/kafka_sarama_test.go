@@ -55,9 +55,6 @@ func (s saramaLibrary) produceValues(t *testing.T, c kafkaCluster, codec string,
 	}
 	err = producer.SendMessages(messages)
 	if failures, isList := errors.AsType[sarama.ProducerErrors](err); isList {
-		if c.hasRequestIDs && errors.Is(failures[0].Err, sarama.ErrRequestTimedOut) {
-			t.Skipf("expected failure of the open bug hang-161: %v", err)
-		}
 		t.Fatalf("%v The first error is: %v", err, failures[0].Err)
 	}
 	requireNoError(t, err)

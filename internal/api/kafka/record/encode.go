@@ -109,16 +109,23 @@ func appendRecord(buffer []byte, source *event.RecordView, timestampDelta int64,
 	length := 1 + kbin.VarlongLen(timestampDelta) + kbin.VarintLen(offsetDelta) +
 		getFieldSize(len(source.Key)) + getFieldSize(len(source.Data)) + kbin.VarintLen(headerCount)
 	for header := range source.IterateHeaders {
-		length += getFieldSize(len(header.Name)) + getFieldSize(len(header.Value))
+		length += getFieldSize(len(getConsumerHeaderName(header))) + getFieldSize(len(header.Value))
 	}
 	buffer = append(kbin.AppendVarint(buffer, int32(length)), 0)
 	buffer = kbin.AppendVarint(kbin.AppendVarlong(buffer, timestampDelta), offsetDelta)
 	buffer = appendField(appendField(buffer, source.Key, source.Key == nil), source.Data, source.IsDataNull)
 	buffer = kbin.AppendVarint(buffer, headerCount)
 	for header := range source.IterateHeaders {
-		buffer = appendField(kbin.AppendVarintString(buffer, header.Name), header.Value, header.IsValueNull)
+		buffer = appendField(kbin.AppendVarintString(buffer, getConsumerHeaderName(header)), header.Value, header.IsValueNull)
 	}
 	return buffer
+}
+
+func getConsumerHeaderName(header event.Header) string {
+	if header.Name == RequestIDHeader {
+		return OriginIDHeader
+	}
+	return header.Name
 }
 
 // getFieldSize also holds for null, because the lengths 0 and -1 both take one byte.

@@ -8,8 +8,13 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
-// RequestIDHeader is the name of the header whose value is a record's own request ID.
-const RequestIDHeader = "quorlog-request-id"
+const (
+	// RequestIDHeader is the name of the header whose value is a record's own request ID.
+	RequestIDHeader = "quorlog-request-id"
+	// OriginIDHeader replaces that name for consumers, and has no effect in a Produce. A record that is forwarded with its
+	// headers would otherwise be a conflict or a resend. It must not be longer, because Encoder bounds records by their stored size.
+	OriginIDHeader = "quorlog-origin-id"
+)
 
 // appendSplitter divides the events of one batch into appends.
 type appendSplitter struct {

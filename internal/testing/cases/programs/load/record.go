@@ -13,7 +13,8 @@ import (
 	"github.com/quorlog/quorlog/client"
 )
 
-const requestIDHeader = "quorlog-request-id"
+// Kafka consumers get requestIDHeader as originIDHeader.
+const requestIDHeader, originIDHeader = "quorlog-request-id", "quorlog-origin-id"
 
 var (
 	hashSeed    = maphash.MakeSeed()
@@ -102,7 +103,7 @@ func hashEvent(event *client.Event) uint64 {
 		hash.Write(event.Key)
 	}
 	for _, header := range event.Headers {
-		if header.Name != requestIDHeader {
+		if header.Name != requestIDHeader && header.Name != originIDHeader {
 			hash.WriteString(header.Name)
 			hash.Write(header.Value)
 		}

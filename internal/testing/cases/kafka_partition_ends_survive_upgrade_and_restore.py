@@ -1,0 +1,84 @@
+#!/usr/bin/env -S python3 -B
+"""Steps: a cluster of the previous release has a topic of three partitions, of which the first is idle. Its members are upgraded one at a time.
+At feature level 4 the topic gets more records, and another topic 140,000. The voters are then killed and restarted, and finally restored from the archive.
+Expected: no latest offset ever falls or hides a record. From level 4, each stands still, and that of a partition with a new record follows it exactly.
+The previous release's client, which decodes stored batches and checks their checksums, reads every event."""
+import json
+import signal
+import struct
+
+from harness import QUORLOG, are_ready, create_archive_flags, expect, require, run_case, run_required, stop_members, wait_until
+from lib_guards import KafkaConnection, encode_kafka_array, encode_kafka_string
+from lib_kafka import append_lines, create_cluster, create_topic, run_cli
+
+PREVIOUS_RELEASE = "781a785"
+PREVIOUS_EXECUTABLE = f"bin/quorlog-{PREVIOUS_RELEASE}"
+LIST_OFFSETS_KEY, LATEST_TIMESTAMP, PARTITION_COUNT = 2, -1, 3
+
+
+def fetch_latest_offsets(gateway):
+    def send_request():
+        partitions = encode_kafka_array([struct.pack(">iq", index, LATEST_TIMESTAMP) for index in range(PARTITION_COUNT)])
+        request = struct.pack(">i", -1) + encode_kafka_array([encode_kafka_string("payments") + partitions])
+        response = KafkaConnection(gateway).send_request(LIST_OFFSETS_KEY, 1, request)
+        results = list(struct.iter_unpack(">ihqq", response[-22 * PARTITION_COUNT:]))
+        return all(error_code == 0 for _, error_code, _, _ in results) and [offset for *_, offset in results]
+    return wait_until(send_request, "a ListOffsets without an error")
+
+
+def produce_record(cluster, index):
+    """Return the offset after the record."""
+    run_required("kcat", "-b", cluster.gateways[0].kafka_address, "-P", "-t", "payments", "-p", index, input="payment\n")
+    return json.loads(run_cli(cluster, "read", "--topic", "payments", "--format", "jsonl").splitlines()[-1])["offset"] + 1
+
+
+def upgrade_members(cluster):
+    """Return the latest offsets at feature level 4."""
+    gateway = cluster.gateways[0]
+    latest = fetch_latest_offsets(gateway)
+    # The gateway is first, so that it also meets a leader of the previous release.
+    for member in [gateway, *cluster.voters]:
+        stop_members([member], signal.SIGTERM)
+        member.executable = QUORLOG
+        member.start_process()
+        wait_until(lambda: are_ready(cluster.members), f"the upgrade of {member.name}")
+        record_end, previous, latest = produce_record(cluster, 1), latest, fetch_latest_offsets(gateway)
+        expect(latest == [previous[0], record_end, previous[2]], f"after the upgrade of {member.name}, {previous} became {latest}; a record ends at {record_end}")
+    wait_until(lambda: all(member.get_status().get("feature_level", 0) >= 4 for member in cluster.members), "feature level 4", 60)
+    return latest
+
+
+def check_latest_offsets():
+    cluster = create_cluster(gateway_count=1, voter_flags=create_archive_flags())
+    gateway = cluster.gateways[0]
+    for member in cluster.members:
+        member.executable = PREVIOUS_EXECUTABLE
+    cluster.start_until_ready()
+    create_topic(cluster, "payments", PARTITION_COUNT)
+    produce_record(cluster, 0)
+    append_lines(cluster, "scans", range(140_000))
+    expected = upgrade_members(cluster)
+
+    def expect_latest_offsets(context):
+        latest = fetch_latest_offsets(gateway)
+        expect(latest == expected, f"{context}, the latest offsets are {latest}, expected {expected}")
+
+    expected[2] = produce_record(cluster, 2)
+    append_lines(cluster, "scans", range(140_000))
+    expect_latest_offsets("at feature level 4")
+    flags = ("read", "--servers", cluster.servers)
+    events = run_required(QUORLOG, *flags)
+    expect(run_required(PREVIOUS_EXECUTABLE, *flags) == events, "the previous release's client reads other events")
+    for signal_number in (signal.SIGKILL, signal.SIGTERM):
+        stop_members(cluster.members, signal_number)
+        cluster.start_until_ready()
+        expect_latest_offsets(f"after {signal_number.name} and a restart")
+    cluster.wait_until_archived(len(events.splitlines()))
+    stop_members(cluster.members)
+    require(not (error := cluster.restore_voters()), error)
+    cluster.start_until_ready()
+    expect_latest_offsets("after a restore")
+    return f"the latest offsets are {expected} after each step"
+
+
+run_case(check_latest_offsets, revisions=[PREVIOUS_RELEASE])
