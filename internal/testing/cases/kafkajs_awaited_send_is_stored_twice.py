@@ -3,9 +3,10 @@
 A proxy resets the connection instead of delivering one Produce response. kafkajs partitions the retry anew, which no broker can tell from a new record.
 Expected: with `quorlog-request-id`, each record is stored once, and the producer continues. A token that was created with --require-request-id
 accepts such records, and refuses the others at once without storing one."""
+import shutil
 from collections import Counter
 
-from harness import expect, require, run_case, wait_until
+from harness import expect, require, run_case, stop_members, wait_until
 from lib_guards import ADMIN_DIRECTORY, SecureCluster
 from lib_kafka import KafkaProxy, create_cluster, create_topic, read_lines, read_topic, start_node_script
 
@@ -46,6 +47,8 @@ def check_retry_is_stored_once():
     require(proxy.dropped_count == 1, "the proxy dropped no response")
     duplicates = [value for value, count in Counter(read_topic(cluster, "payments")).items() if count > 1]
     expect(not duplicates and not failures, f"stored twice: {duplicates}; {len(failures)} of 60 sends failed, the last with {failures[-1:]}")
+    stop_members(cluster.members)
+    shutil.rmtree(cluster.name)
 
 
 def check_token_requires_request_ids():

@@ -44,7 +44,7 @@ def consume_values(options, topic, group):
 
 def inspect_cluster(options, topic, group):
     admin = KafkaAdminClient(**options)
-    admin.create_topics([NewTopic(topic, num_partitions=3, replication_factor=3)])
+    admin.create_topics([NewTopic(topic, num_partitions=3, replication_factor=1)])
     partition = TopicPartition(topic, 2)
     KafkaProducer(**options).send(topic, b"value", partition=partition.partition).get()
     consumer = KafkaConsumer(topic, **options, group_id=group, auto_offset_reset="earliest")
