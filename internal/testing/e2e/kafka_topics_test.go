@@ -85,25 +85,32 @@ func TestKafkaAdminRequests(t *testing.T) {
 	admin, err := sarama.NewClusterAdmin([]string{cluster.seed}, saramaLibrary{isPinned: true}.newConfig(cluster))
 	requireNoError(t, err)
 	defer admin.Close()
-	requireNoError(t, admin.CreateTopic(kafkaTopic, &sarama.TopicDetail{NumPartitions: 4, ReplicationFactor: 3, ConfigEntries: map[string]*string{"retention.ms": new("1000")}}, false))
+	createTopic := func(replicationFactor int16, name, value string) error {
+		detail := &sarama.TopicDetail{NumPartitions: 4, ReplicationFactor: replicationFactor, ConfigEntries: map[string]*string{name: &value}}
+		return admin.CreateTopic(kafkaTopic, detail, false)
+	}
+	replicationError, retentionError := createTopic(3, "retention.ms", "-1"), createTopic(1, "retention.ms", "1000")
+	requireNoError(t, createTopic(1, "cleanup.policy", "delete"))
 	topics, err := admin.ListTopics()
 	if err != nil || len(topics) != 2 || topics[kafkaTopic].NumPartitions != 4 {
 		t.Errorf("the topics are %+v; error %v", topics, err)
 	}
 	described, err := (&kmsg.DescribeConfigsRequest{Resources: []kmsg.DescribeConfigsRequestResource{
-		{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: kafkaTopic, ConfigNames: []string{"retention.ms"}},
+		{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: kafkaTopic, ConfigNames: []string{"cleanup.policy", "retention.ms"}},
 	}}).RequestWith(newWaitContext(t), cluster.newFranzClient())
 	requireNoError(t, err)
-	if configs := described.Resources[0].Configs; len(configs) != 1 || *configs[0].Value != "-1" {
-		t.Errorf("the configs are %+v, expected an unlimited retention", configs)
+	if configs := described.Resources[0].Configs; len(configs) != 2 || *configs[0].Value != "delete" || *configs[1].Value != "-1" {
+		t.Errorf("the configs are %+v, expected the stored policy and an unlimited retention", configs)
 	}
 	if brokers, _, err := admin.DescribeCluster(); len(brokers) == 0 {
 		t.Errorf("the cluster has no broker; error %v", err)
 	}
 	for expected, err := range map[sarama.KError]error{
-		sarama.ErrTopicDeletionDisabled: admin.DeleteTopic(kafkaTopic),
-		sarama.ErrInvalidPartitions:     admin.CreatePartitions(kafkaTopic, 8, nil, false),
-		sarama.ErrPolicyViolation:       admin.IncrementalAlterConfig(sarama.TopicResource, kafkaTopic, nil, false),
+		sarama.ErrTopicDeletionDisabled:    admin.DeleteTopic(kafkaTopic),
+		sarama.ErrInvalidPartitions:        admin.CreatePartitions(kafkaTopic, 4, nil, false),
+		sarama.ErrInvalidReplicationFactor: replicationError,
+		sarama.ErrInvalidConfig:            retentionError,
+		sarama.ErrPolicyViolation:          admin.IncrementalAlterConfig(sarama.TopicResource, kafkaTopic, nil, false),
 	} {
 		if !errors.Is(err, expected) {
 			t.Errorf("the error is %v, expected %v", err, expected)
