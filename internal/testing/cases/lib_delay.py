@@ -7,6 +7,10 @@ import time
 
 from harness import NATIVE_PORT, allocate_ip, run_required
 
+# A case clears this while the proxies must add no delay.
+delay_enabled = threading.Event()
+delay_enabled.set()
+
 
 def start_thread(function, *arguments):
     threading.Thread(target=function, args=arguments, daemon=True).start()
@@ -26,7 +30,7 @@ def forward_with_delay(source, target, delay_seconds):
     start_thread(send_chunks)
     with contextlib.suppress(OSError):
         while chunk := source.recv(65536):
-            chunks.put((time.monotonic() + delay_seconds, chunk))
+            chunks.put((time.monotonic() + (delay_seconds if delay_enabled.is_set() else 0), chunk))
     chunks.put(None)
 
 

@@ -25,6 +25,7 @@ func (q *Queue[Value]) RetainExpired(now, lastCopySentAt clock.Instant, e *Entry
 // observeOverdueReplies marks for the leader, which cannot see a queue in the network or in its own sockets.
 //
 // The leader answers within an append's timeout, so a latency beyond that and a round trip proves such a queue, and not a slow disk.
+// On a long path, the latency must also be twice the lowest one.
 // A stall does not count, because replies wait in the sockets of a paused member. The replies behind a queue keep arriving.
 // The mark lasts while the member refuses appends, because their retries would refill the queue within a round trip.
 func (q *Queue[Value]) observeOverdueReplies(now clock.Instant, e *Entry[Value], reply Reply) {
@@ -33,7 +34,7 @@ func (q *Queue[Value]) observeOverdueReplies(now clock.Instant, e *Entry[Value],
 		e.overdueFrom = e.sentAt.Add(MinOverdueLatency) // The client's own timeout is unknown, and has passed.
 	}
 	switch {
-	case e.overdueFrom != 0 && now >= e.overdueFrom.Add(q.shedder.getStallDuration(now, e.sentAt)):
+	case e.overdueFrom != 0 && now >= max(e.overdueFrom, e.sentAt.Add(2*w.lowestLatency)).Add(q.shedder.getStallDuration(now, e.sentAt)):
 		w.overdueAt, w.markedUntil = now, now.Add(holdDuration)
 	case now >= w.markedUntil:
 		w.overdueAt = 0
