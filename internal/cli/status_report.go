@@ -65,31 +65,49 @@ func fetchReport(ctx context.Context, cluster *client.Client, timeout time.Durat
 // collectVoters also tries the addresses that the answering voters know. One member's gossip view
 // may lack a voter, or have the address of the machine that it replaced.
 func collectVoters(endpoints []service.Endpoint, fetchStatus func(*voterReport)) []voterReport {
-	isTried, votersByName := map[service.Endpoint]bool{}, map[string]voterReport{}
-	isReady := func(voter voterReport) bool { return voter.Status != nil && voter.IsReady }
+	var attempts []voterReport
 	for len(endpoints) > 0 {
-		var attempts []*voterReport
-		var group sync.WaitGroup
+		previousCount := len(attempts)
 		for _, endpoint := range endpoints {
-			if !isTried[endpoint] && !isReady(votersByName[endpoint.Name]) {
-				attempt := &voterReport{Name: endpoint.Name, Address: endpoint.Address}
-				isTried[endpoint], attempts = true, append(attempts, attempt)
-				group.Go(func() { fetchStatus(attempt) })
+			isKnown := func(attempt voterReport) bool {
+				return attempt.Name == endpoint.Name && (attempt.Address == endpoint.Address || attempt.isReady())
 			}
+			if !slices.ContainsFunc(attempts, isKnown) {
+				attempts = append(attempts, voterReport{Name: endpoint.Name, Address: endpoint.Address})
+			}
+		}
+		var group sync.WaitGroup
+		for index := previousCount; index < len(attempts); index++ {
+			group.Go(func() { fetchStatus(&attempts[index]) })
 		}
 		group.Wait()
 		endpoints = nil
-		for _, attempt := range attempts {
-			if votersByName[attempt.Name].Status == nil || isReady(*attempt) {
-				votersByName[attempt.Name] = *attempt
-			}
+		for _, attempt := range attempts[previousCount:] {
 			if attempt.Status != nil {
 				endpoints = append(endpoints, attempt.Voters...)
 			}
 		}
 	}
+	return selectOwners(attempts)
+}
+
+// selectOwners returns one attempt for each slot, and so omits learners and the names that gossip keeps after a rename.
+// Voters of v0.3.0 state no slots.
+func selectOwners(attempts []voterReport) []voterReport {
+	assignments, votersByName := mergeAssignments(attempts), map[string]voterReport{}
+	for _, attempt := range attempts {
+		slot := assignments.FindSlot(attempt.Name)
+		if len(assignments) > 0 && (slot < 0 || assignments[slot].Address != attempt.Address && !attempt.isReady()) {
+			continue
+		}
+		if votersByName[attempt.Name].Status == nil || attempt.isReady() {
+			votersByName[attempt.Name] = attempt
+		}
+	}
 	return slices.Collect(maps.Values(votersByName))
 }
+
+func (v voterReport) isReady() bool { return v.Status != nil && v.IsReady }
 
 func (v *voterReport) fetchStatus(ctx context.Context, cluster *client.Client) {
 	switch status, err := cluster.GetStatus(ctx, v.Address); {

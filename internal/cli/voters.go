@@ -72,19 +72,33 @@ func newVoterListCommand() *cobra.Command {
 	return command
 }
 
-// fetchAssignments takes the leader's assignments, and without a leader the highest that any voter knows.
+// mergeAssignments takes the assignments of the latest leader. Without one, it takes the highest that the voters of a cluster know,
+// and only then those of empty voters, which may repeat their --voters.
+func mergeAssignments(voters []voterReport) service.VoterAssignments {
+	var leader *service.Status
+	var established, seeded service.VoterAssignments
+	for _, voter := range voters {
+		switch {
+		case voter.Status == nil || len(voter.Assignments) == 0:
+		case voter.State == service.StateLeader && (leader == nil || voter.Term > leader.Term):
+			leader = voter.Status
+		case voter.ClusterID != "":
+			established = established.Merge(voter.Assignments)
+		default:
+			seeded = voter.Assignments.Merge(seeded)
+		}
+	}
+	if leader != nil {
+		return leader.Assignments
+	} else if len(established) > 0 {
+		return established
+	}
+	return seeded
+}
+
 func fetchAssignments(ctx context.Context, cluster *client.Client, timeout time.Duration) (clusterReport, service.VoterAssignments, error) {
 	report, err := fetchReport(ctx, cluster, timeout)
-	var assignments service.VoterAssignments
-	for _, voter := range report.Voters {
-		if voter.Status == nil {
-			continue
-		}
-		if report.HasQuorum && voter.Name == *report.Leader && len(voter.Assignments) > 0 {
-			return report, voter.Assignments, err
-		}
-		assignments = assignments.Merge(voter.Assignments)
-	}
+	assignments := mergeAssignments(report.Voters)
 	if err == nil && len(assignments) == 0 {
 		err = errors.New("no reachable voter states the assignments; start the voters, or upgrade them if they run v0.3.0")
 	}

@@ -67,11 +67,7 @@ func (a roleAdapter) GetStatus() service.Status {
 	status := a.host.addVersionStatus(a.host.addSecurityStatus(a.getStatus()))
 	// `quorlog status` asks only voters, so the leader warns for the other members.
 	status.Warnings = append(status.Warnings, a.host.Membership.ListWarnings(status.State == service.StateLeader)...)
-<<<<<<< HEAD
-=======
-	status.StatedVoters = a.host.Uplink.GetStatedVoters()
 	status.Warnings = append(status.Warnings, a.host.kafkaLosses.ListWarnings()...)
->>>>>>> main
 	if status.Role != service.RoleFollower {
 		status.Appends = a.countAppends()
 	}

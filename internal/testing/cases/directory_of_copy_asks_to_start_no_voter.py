@@ -1,16 +1,14 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: all five directories are copied. Three copies resume after an attestation and append. The fifth copy starts, and is killed while it catches up,
-before its fence. Production appends until its windows have passed that position. All its hosts then reboot during an outage of the archive,
+"""Steps: a clone of all five directories runs at the same addresses, with its own archive, and appends.
+Production appends until its windows have passed that position. All its hosts then reboot during an outage of the archive,
 voter-5 with the copy's directory.
-Expected: voter-5 names no missing voters, as all run, points to a copy of the cluster, and refuses the attestation. Its peers do not advise starting it.
+Expected: voter-5 names no missing voters, as all run, points to a clone of the cluster, and refuses the attestation. Its peers do not advise starting it.
 Once its directory is emptied, the cluster resumes with every event."""
 import os
 import shutil
-import signal
-import time
 
-from harness import (QUORLOG, Cluster, are_ready, create_archive_flags, drop_packets, expect, list_states, list_warnings, poll_until, require, run_case,
-                     run_command, start_members, stop_dropping_packets, stop_members, wait_until)
+from harness import Cluster, clone_directory, create_archive_flags, expect, list_states, list_warnings, poll_until, run_case, start_members, stop_members, wait_until
+from lib_clone import run_drill
 from lib_design import append_random_events, get_local_start_offset
 from lib_known import get_requested_attestation
 
@@ -19,27 +17,8 @@ def check_warning():
     production = Cluster(voter_flags=[*create_archive_flags(), "--local-window", "1MiB"]).start_until_ready()
     acknowledged = production.voters[0].append_events("first", 10)
     production.wait_until_archived(10)
-    time.sleep(1)
-    stop_members(production.voters, signal.SIGTERM)
     shutil.copytree("archive", "archive-of-copy")
-    copy = Cluster("copy", voter_flags=["--archive", os.path.abspath("archive-of-copy")])
-    for original, copied in zip(production.voters, copy.voters):
-        shutil.copytree(original.data_directory, copied.data_directory)
-
-    start_members(copy.voters[:3])
-    wait_until(lambda: run_command(QUORLOG, "recover", "--servers", copy.servers, "--attest-not-restored") and are_ready(copy.voters[:3]), "the copy to resume")
-    for _ in range(8):  # Raises the copy's term above production's.
-        run_command(QUORLOG, "transfer-leader", "--servers", copy.servers, "--timeout", "3s")
-    append_random_events(copy.voters[0], "copy", 60, 900 << 10)
-    joining = copy.voters[4]
-    drop_packets(f"ip daddr {joining.ip} limit rate over 8 mbytes/second")
-    joining.start_process()
-    wait_until(lambda: joining.get_status().get("end_offset", 0) > 12 or sum(path.stat().st_blocks for path in joining.data_directory.glob("log/*.seg")) > 1 << 20, "the fifth copy to store batches", 60)
-    time.sleep(0.2)
-    status = joining.get_status()
-    stop_members([joining, *copy.voters[:3]])
-    stop_dropping_packets()
-    require(status["state"] != "replica", "the fifth copy has already recovered")
+    cloned = run_drill(production, transfer_count=8, voter_flags=["--archive", os.path.abspath("archive-of-copy")]).voters[4]
 
     current, foreign = production.voters[:4], production.voters[4]
     start_members(current)
@@ -50,14 +29,13 @@ def check_warning():
     stop_members(current[2:])
     leader.try_append(0, "in-flight")  # Reaches only two voters, so the logs end differently, as after a power loss under load.
     stop_members(current[:2])
-    shutil.rmtree(foreign.data_directory)
-    shutil.copytree(joining.data_directory, foreign.data_directory)
+    clone_directory(cloned.data_directory, foreign.data_directory)
     for voter in production.voters:
         voter.replace_runtime_directory()
     os.rename("archive", "archive.unreachable")
     start_members(production.voters)
     wait_until(lambda: all(voter.get_status() for voter in production.voters), "all voters to run")
-    is_explained = poll_until(lambda: any("a copy of the cluster" in warning for warning in list_warnings([foreign])), 10)
+    is_explained = poll_until(lambda: any("a clone of the cluster" in warning for warning in list_warnings([foreign])), 10)
     warnings = list_warnings([foreign])
     summary = f"{foreign.name} warns {warnings}"
     expect(is_explained and not any("start ," in warning for warning in warnings), summary)

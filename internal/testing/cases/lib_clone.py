@@ -13,10 +13,10 @@ def create_clone(cluster, name="clone", voter_flags=()):
     return clone
 
 
-def run_drill(cluster, event_count=20, transfer_count=0):
+def run_drill(cluster, event_count=20, transfer_count=0, voter_flags=()):
     """Stop cluster, let a clone append event_count events, and return that clone after it has stopped. The voters keep their markers."""
     stop_members(cluster.voters, signal.SIGTERM)
-    clone = create_clone(cluster).start_until_ready()
+    clone = create_clone(cluster, voter_flags=voter_flags).start_until_ready()
     for _ in range(transfer_count):
         leader = clone.find_leader()
         stop_members([leader], signal.SIGTERM)
