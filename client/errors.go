@@ -30,6 +30,7 @@ var (
 	ErrNoQuorum           error = problem.NoQuorum
 	ErrLagging            error = problem.Lagging
 	ErrStorageFull        error = problem.StorageFull
+	ErrSuperseded         error = problem.Superseded
 )
 
 // Errors that arise in the client, for errors.Is.

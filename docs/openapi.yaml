@@ -505,7 +505,7 @@ components:
         code:
           type: string
           enum: [invalid_request, unauthenticated, forbidden, not_found, history_mismatch, predecessor_missing, version_conflict,
-            too_large, request_id_conflict, overloaded, no_quorum, lagging, outcome_unknown, storage_full]
+            too_large, request_id_conflict, overloaded, no_quorum, lagging, outcome_unknown, storage_full, superseded]
         detail: {type: string, description: The cause and the remedy}
         outcome: {type: string, enum: [refused, unknown], description: With unknown the append may be stored. Retry it with the same request ID.}
         status: {type: integer}

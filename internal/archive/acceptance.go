@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"path"
 
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
@@ -25,8 +24,7 @@ type guardedStore struct {
 }
 
 func (g guardedStore) PutObject(ctx context.Context, key string, contents objectstore.Contents) error {
-	// The objects in formationDirectory belong to no cluster.
-	if err := g.checkAcceptance(); err != nil && path.Dir(key) != formationDirectory {
+	if err := g.checkAcceptance(); err != nil {
 		return err
 	}
 	return g.Store.PutObject(ctx, key, contents)

@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
@@ -21,6 +22,9 @@ type Voter interface {
 	GetClusterID() event.ClusterID
 	// GetLeadership has this voter's commit position.
 	GetLeadership() service.Leadership
+	GetFeatureLevel() wire.FeatureLevel
+	// ListVoters returns the voters' current names and addresses.
+	ListVoters() []service.Endpoint
 	// ReadBatches returns committed batches only, from the one with index from.
 	ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error)
 	ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error)
@@ -47,15 +51,8 @@ type Config struct {
 	// Name is one of VoterNames, which is sorted.
 	Name       string
 	VoterNames []string
-	// VoterAddresses has the address in --voters of each name.
-	VoterAddresses map[string]string
-	// GetPeerAddress, unless nil, returns the address at which this voter has admitted the named one, or "". During a rolling
-	// change of --voters it differs from VoterAddresses. A copy of the cluster admits no voter at one of the original's addresses.
-	GetPeerAddress func(name string) string
 	// IsAccepted, unless nil, reports whether this voter may write to Store.
 	IsAccepted func() bool
-	// StartTerm is the term that this voter found on its disk when it first started after a change of all VoterAddresses. It is 0 if that disk was empty.
-	StartTerm event.Term
 	// Scheduler, unless nil, paces uploads and checks.
 	Scheduler *background.Scheduler
 	Logger    *slog.Logger
@@ -66,19 +63,20 @@ type Config struct {
 type Archiver struct {
 	config Config
 	voter  Voter
-	reader *Reader
+	// reader serves uploads and checks, which wait for a slow store. clientReader serves requests, which have a deadline.
+	reader, clientReader *Reader
 	// derivedReader has its own slots, so that lookups by key delay no read of the log.
 	derivedReader *rangeReader
 	// listedCatalog serves reads while the record in the replicated state ends before the first stored batch.
 	listedCatalog atomic.Pointer[Catalog]
 	isRegistered  atomic.Bool
-	// isMoveResolved means that the voters have not moved, or that the archive has recorded their move.
-	isMoveResolved atomic.Bool
-	// isMoveTermChecked means that raiseMoveTerm has nothing left to do.
-	isMoveTermChecked atomic.Bool
+	manifest      atomic.Pointer[confirmedManifest]
+	succession    succession
+	// isSuccessionAnnounced means that this process has told the parent that it is superseded.
+	isSuccessionAnnounced, isListingSuccessors atomic.Bool
 
-	uploadFailure, checkFailure, readFailure, scrubFailure failureTracker
-	lastConfirmation                                       atomic.Pointer[confirmation]
+	uploadFailure, checkFailure, readFailure, scrubFailure, manifestFailure failureTracker
+	lastConfirmation                                                        atomic.Pointer[confirmation]
 	// Repairs have their own throttle, so that one that keeps failing delays no new object.
 	uploadThrottle, repairThrottle uploadThrottle
 	// damagedRead, unless nil, is the latest read that found damage.
@@ -91,8 +89,12 @@ type Archiver struct {
 // NewArchiver returns an Archiver. It does not use config.Voter yet.
 func NewArchiver(config Config) *Archiver {
 	config.Store = guardedStore{Store: config.Store, checkAcceptance: config.checkAcceptance}
-	a := &Archiver{config: config, voter: config.Voter, reader: NewReader(config.Store, readTimeout), derivedReader: newRangeReader(config.Store, readTimeout)}
+	a := &Archiver{
+		config: config, voter: config.Voter, reader: NewReader(config.Store, stallTimeout),
+		clientReader: NewReader(config.Store, readTimeout), derivedReader: newRangeReader(config.Store, readTimeout),
+	}
 	a.oldestPending.Store(&event.LogPosition{})
+	a.manifest.Store(&confirmedManifest{})
 	return a
 }
 
@@ -103,6 +105,9 @@ func (a *Archiver) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group.Go(func() { a.runUploads(ctx) })
+	group.Go(func() { a.runManifestUpdates(ctx) })
+	group.Go(func() { a.runSuccessorSearch(ctx) })
+	group.Go(func() { a.runSuccessorRecording(ctx) })
 	group.Go(func() { newScrubber(a).run(ctx) })
 	group.Go(func() {
 		for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, measurementInterval) {
@@ -114,7 +119,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 
 // ReadArchive returns a non-empty prefix of what query selects.
 func (a *Archiver) ReadArchive(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-	batches, err := a.reader.ReadBatches(ctx, a.getReadCatalog(), query)
+	batches, err := a.clientReader.ReadBatches(ctx, a.getReadCatalog(), query)
 	if errors.Is(err, ErrDamaged) {
 		a.damagedRead.Store(&query)
 	}

@@ -3,11 +3,10 @@
 // An object holds consecutive batches, and begins with an index of them and with the Catalog of
 // the objects before it. The replicated state holds only the newest Catalog.
 //
+//	CLUSTER_ID/manifest                              the Manifest
 //	CLUSTER_ID/objects/GROUP/NUMBER-END_INDEX-HASH   an object; GROUP is NUMBER / 1000
-//	CLUSTER_ID/voters/NAME                           shows that this voter uses this store, and has its address
-//	CLUSTER_ID/moves/TERM                            shows that all voters had other addresses after that term
-//	CLUSTER_ID/starts/ADDRESS_HASH/NAME/TERM         shows that this voter had that term when it first started with those addresses
-//	formation/NAME                                   shows that this voter had this directory mounted while it had no cluster
+//	CLUSTER_ID/voters/NAME                           shows that this voter uses this store
+//	CLUSTER_ID/successors/ID                         shows that cluster ID has superseded this one
 package archive
 
 import (

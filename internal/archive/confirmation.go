@@ -61,6 +61,9 @@ func (a *Archiver) ConfirmRange(ctx context.Context, after, limit event.Index, r
 // after index after in the next object, and returns that object's last index. No other voter's check can
 // replace it, because this voter may be the last that has these batches.
 func (a *Archiver) confirmObject(ctx context.Context, catalog Catalog, after event.Index, read LogReader) (event.Index, error) {
+	if err := a.confirmManifest(ctx, catalog, probeInterval); err != nil {
+		return 0, err
+	}
 	found, err := a.reader.findObject(ctx, catalog, feedplan.AtIndex(after+1))
 	if err != nil {
 		return 0, err

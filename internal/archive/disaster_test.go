@@ -2,46 +2,13 @@ package archive
 
 import (
 	"errors"
-	"log/slog"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
-	"github.com/quorlog/quorlog/internal/storage/objectstore"
 	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 )
-
-func TestNewClusterIsRefusedBesideAnEarlierOneOfItsVoters(t *testing.T) {
-	for name, test := range map[string]struct {
-		// registrations are the contents by voter name.
-		registrations map[string]string
-		sharesArchive bool
-		isRefused     bool
-	}{
-		"one equal address":       {registrations: map[string]string{"a": "a other:1", "b": "b b:1"}, isRefused: true},
-		"other addresses":         {registrations: map[string]string{"a": "a other:1", "b": "b other:2"}, isRefused: true},
-		"other names":             {registrations: map[string]string{"x": "x a:1"}},
-		"partly upgraded":         {registrations: map[string]string{"a": "a other:1", "b": "b"}, isRefused: true},
-		"v0.1.0 with equal names": {registrations: map[string]string{"a": "a", "b": "b"}, isRefused: true},
-		"v0.1.0 with other names": {registrations: map[string]string{"x": "x"}},
-		"restored by v0.1.0":      {isRefused: true},
-		"shared":                  {registrations: map[string]string{"a": "a a:1"}, sharesArchive: true},
-	} {
-		store, _, _ := buildArchive(t, segmenttest.ExtendLog(nil, 1, 1, 0), 1)
-		for voterName, contents := range test.registrations {
-			segmenttest.RequireNoError(t, store.PutObject(t.Context(), getRegistrationKey(testClusterID, voterName), objectstore.NewTextContents(contents)))
-		}
-		err := NewArchiver(Config{
-			Store: store, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler),
-			VoterAddresses: map[string]string{"a": "a:1", "b": "b:1", "c": "c:1"},
-		}).CheckNewCluster(t.Context(), test.sharesArchive)
-		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), testClusterID.String()) {
-			t.Errorf("%s: CheckNewCluster returned %v", name, err)
-		}
-	}
-}
 
 func TestFinalUploadCompletesTheArchiveOnce(t *testing.T) {
 	archiver, store, voter, _ := buildRecordedArchive(t, 3)

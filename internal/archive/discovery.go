@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -20,50 +19,52 @@ import (
 type Listing struct {
 	// objects omit the parts of a Reference that are not in its key. LoadCatalog supplies them.
 	objects []Reference
-	// voterNames have registered.
-	voterNames []string
-	// moveTerms are the arguments of Writer.RecordMove.
-	moveTerms []event.Term
+	// HasManifest is true if the manifest exists, even a damaged one.
+	HasManifest bool
+	// SuccessorIDs have superseded the cluster.
+	SuccessorIDs []event.ClusterID
 }
 
 // HasObjects reports whether the cluster has uploaded any batch.
 func (l Listing) HasObjects() bool { return len(l.objects) > 0 }
 
-// ListVoterNames returns the voters that have registered.
-func (l Listing) ListVoterNames() []string { return l.voterNames }
-
-// FindLastMove returns the highest term before end's that was passed to Writer.RecordMove.
-func (l Listing) FindLastMove(end event.LogPosition) (term event.Term, isFound bool) {
-	for _, current := range l.moveTerms {
-		if current < end.Term {
-			term, isFound = max(term, current), true
-		}
+// AddManifestObject returns l with the last object of manifest, which FindHistories then reports as damage if the store has lost it.
+func (l Listing) AddManifestObject(manifest Manifest) Listing {
+	if object, isValid := parseObjectKey(manifest.LastObject.Key); isValid && !slices.Contains(l.objects, object) {
+		l.objects = append(slices.Clip(l.objects), object)
 	}
-	return term, isFound
+	return l
 }
 
-// ListClusters lists the keys of cluster clusterID, or all keys if it is zero.
+// parseObjectKey returns the parts of a Reference that are in its key.
+func parseObjectKey(key string) (object Reference, isValid bool) {
+	cluster, rest, _ := strings.Cut(key, "/")
+	object.ClusterID, _ = event.ParseClusterID(cluster) // The comparison below covers both errors.
+	_, _ = fmt.Sscanf(rest, "objects/%d/%d-%d-%x", new(uint64), &object.Number, &object.End.Index, &object.IndexHash)
+	return object, object.GetKey() == key
+}
+
+// ListClusters lists the keys of cluster clusterID, or all keys if it is zero. It omits a cluster that has only registrations.
 func (r *Reader) ListClusters(ctx context.Context, clusterID event.ClusterID) (map[event.ClusterID]Listing, error) {
 	listings, directory := map[event.ClusterID]Listing{}, ""
 	if !clusterID.IsZero() {
 		directory = clusterID.String()
 	}
 	if err := r.store.ListKeys(ctx, directory, func(key string) {
-		cluster, rest, _ := strings.Cut(key, "/")
+		cluster, _, _ := strings.Cut(key, "/")
 		id, err := event.ParseClusterID(cluster)
 		if err != nil {
 			return
 		}
-		listing, object := listings[id], Reference{ClusterID: id}
-		_, err = fmt.Sscanf(rest, "objects/%d/%d-%d-%x", new(uint64), &object.Number, &object.End.Index, &object.IndexHash)
-		if name := path.Base(key); key == getRegistrationKey(id, name) {
-			listing.voterNames = append(listing.voterNames, name)
-		} else if err == nil && object.GetKey() == key {
+		listing := listings[id]
+		if key == getManifestKey(id) {
+			listing.HasManifest = true
+		} else if object, isObject := parseObjectKey(key); isObject {
 			if listing.objects = append(listing.objects, object); r.serverErrorTimeout > 0 {
 				r.listedKeys.Store(key, true)
 			}
-		} else if term, err := strconv.ParseUint(name, 10, 64); err == nil && key == getMoveKey(id, event.Term(term)) {
-			listing.moveTerms = append(listing.moveTerms, event.Term(term))
+		} else if successorID, err := event.ParseClusterID(path.Base(key)); err == nil && path.Dir(key) == getSuccessorDirectory(id) {
+			listing.SuccessorIDs = append(listing.SuccessorIDs, successorID)
 		} else {
 			return
 		}
@@ -81,7 +82,7 @@ func (r *Reader) CheckListings(ctx context.Context, listings map[event.ClusterID
 	}
 	current, err := r.ListClusters(ctx, event.ClusterID{})
 	for id, listing := range current {
-		if earlier := listings[id]; !containsAll(earlier.objects, listing.objects) || !containsAll(earlier.moveTerms, listing.moveTerms) {
+		if !containsAll(listings[id].objects, listing.objects) {
 			return fmt.Errorf("the archive %s had an outage, and now lists keys of cluster %s that it did not list before; repeat the command", r.store, id)
 		}
 	}
@@ -176,18 +177,6 @@ func (r *Reader) MayContainLogPosition(ctx context.Context, histories Histories,
 		}
 	}
 	return len(histories.Catalogs) == 0, nil
-}
-
-// ContainsHistories reports whether each of histories is proven to be a prefix of catalog's log.
-func (r *Reader) ContainsHistories(ctx context.Context, catalog Catalog, histories Histories) (bool, error) {
-	for _, other := range histories.Catalogs {
-		if isFound, err := r.containsLogPosition(ctx, catalog, other.GetLast().End); err != nil && !errors.Is(err, ErrDamaged) {
-			return false, err
-		} else if !isFound {
-			return false, nil
-		}
-	}
-	return histories.Damage == nil, nil
 }
 
 // containsLogPosition reports whether the log that ends at log position is a prefix of catalog's.

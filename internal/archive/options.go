@@ -51,6 +51,11 @@ func (o Options) getObjectBytes() int { return int(min(o.GetSegmentBytes(), maxO
 
 func (o Options) getInterval() time.Duration { return cmp.Or(o.Interval, defaultInterval) }
 
+// getManifestInterval is how often the leader writes the manifest, and each voter looks for a successor.
+func (o Options) getManifestInterval() time.Duration {
+	return min(max(o.getInterval(), minManifestInterval), maxManifestInterval)
+}
+
 func (o Options) getScrubBytesPerSecond() int64 {
 	return cmp.Or(o.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
 }

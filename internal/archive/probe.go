@@ -27,16 +27,18 @@ func (a *Archiver) probeArchive(ctx context.Context, record Record) error {
 				return err
 			}
 		}
-		return a.raiseMoveTerm(ctx, record.GetLast().End.Term)
+		return a.confirmManifest(ctx, record.Catalog, 0)
 	}
 	writer := a.newWriter(a.voter.GetClusterID())
-	if a.isRegistered.Load() && writer.checkStoreIdentity(ctx, Catalog{}) == nil {
-		return nil
+	if !a.isRegistered.Load() || writer.checkRegistrations(ctx) != nil {
+		if err := a.registerVoter(ctx); err != nil {
+			return err
+		}
+		if err := writer.checkRegistrations(ctx); err != nil {
+			return err
+		}
 	}
-	if err := a.registerVoter(ctx); err != nil {
-		return err
-	}
-	return writer.checkStoreIdentity(ctx, Catalog{})
+	return a.confirmManifest(ctx, Catalog{}, 0)
 }
 
 // listCatalog finds the objects of this voter's log through log position without the replicated state. That

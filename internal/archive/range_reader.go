@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
@@ -33,6 +34,8 @@ type rangeReader struct {
 	// unreadableKeys has the objects whose errors have lasted that long.
 	serverErrorTimeout time.Duration
 	unreadableKeys     sync.Map
+	// throttledKeys has the objects whose latest reads all got 503.
+	throttledKeys *lru.Cache[string, failureSeries]
 	// listedKeys has the objects that ListClusters has seen, unless serverErrorTimeout is 0.
 	listedKeys sync.Map
 	// notFoundDeadline, unless nil, ends the wait for those of listedKeys that the store does not find.
@@ -41,8 +44,15 @@ type rangeReader struct {
 	hasObjectReturned atomic.Bool
 }
 
+type failureSeries struct {
+	startTime time.Time
+	count     int
+}
+
 func newRangeReader(store objectstore.Store, timeout time.Duration) *rangeReader {
-	return &rangeReader{store: store, timeout: timeout, slots: semaphore.NewWeighted(maxRangeReads)}
+	r := &rangeReader{store: store, timeout: timeout, slots: semaphore.NewWeighted(maxRangeReads)}
+	r.throttledKeys, _ = lru.New[string, failureSeries](maxSuspectCount) // New fails only for a size below 1.
+	return r
 }
 
 // readRange returns exactly length bytes, which concurrent callers may share.
@@ -119,11 +129,17 @@ func runUntilDone(ctx context.Context, run func() error) error {
 // it detects with the errors of an outage. They count as damage if they repeat while another object is readable.
 func (r *rangeReader) runRead(key string, read func() error) error {
 	err := r.retryListedObject(key, read)
+	// A voter writes an offline object again if it has its events. A restore must not discard them.
+	if errors.Is(err, objectstore.ErrOffline) && r.serverErrorTimeout == 0 {
+		return newDamageError(key, err)
+	}
 	deadline := time.Now().Add(r.serverErrorTimeout)
 	for attempt := 1; objectstore.IsUnreadable(err) && r.canReadOtherObject(key); attempt++ {
 		_, hasTimedOut := r.unreadableKeys.Load(key)
 		switch {
 		case attempt < unreadableAttemptCount:
+		case r.serverErrorTimeout == 0 && objectstore.IsThrottled(err) && !r.isThrottledPersistently(key):
+			return newOutageError(r.store, err)
 		case r.serverErrorTimeout == 0 || !objectstore.IsServerError(err):
 			return newDamageError(key, err)
 		case hasTimedOut || time.Now().After(deadline):
@@ -134,7 +150,22 @@ func (r *rangeReader) runRead(key string, read func() error) error {
 		}
 		err = r.retryListedObject(key, read)
 	}
+	if err == nil {
+		r.throttledKeys.Remove(key)
+	}
 	return classifyReadError(r.store, key, err)
+}
+
+// isThrottledPersistently counts a read of key that got 503 while another object was readable. A busy store answers
+// so at random, and some stores do for an object that they have lost. Only the second repeats without a success.
+func (r *rangeReader) isThrottledPersistently(key string) bool {
+	series, exists := r.throttledKeys.Get(key)
+	if !exists {
+		series.startTime = time.Now()
+	}
+	series.count++
+	r.throttledKeys.Add(key, series)
+	return series.count >= minThrottledReadCount && time.Since(series.startTime) >= minThrottledDuration
 }
 
 // retryListedObject repeats read for serverErrorTimeout while the store does not find an object that it has listed.

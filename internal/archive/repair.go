@@ -94,7 +94,7 @@ func (a *Archiver) checkCatalogIdentity(ctx context.Context, catalog Catalog) er
 			return err
 		}
 	}
-	return a.newWriter(a.voter.GetClusterID()).checkStoreIdentity(ctx, Catalog{})
+	return a.newWriter(a.voter.GetClusterID()).checkRegistrations(ctx)
 }
 
 // LogReader returns a non-empty prefix of the batches after index after, through index through.

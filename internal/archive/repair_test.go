@@ -22,7 +22,7 @@ func buildRecordedArchive(t *testing.T, objectCount int) (archiver *Archiver, st
 	store, voter = &memoryStore{}, &memoryVoter{}
 	archiver = NewArchiver(Config{Store: store, Voter: voter, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler)})
 	writer := archiver.newWriter(testClusterID)
-	segmenttest.RequireNoError(t, writer.RegisterVoter(t.Context(), "a", "a:1"))
+	segmenttest.RequireNoError(t, writer.RegisterVoter(t.Context(), "a"))
 	var writes []event.ControlRecord
 	for number := range objectCount {
 		voter.log = segmenttest.ExtendLog(voter.log, 1, 1+number%3, 0)

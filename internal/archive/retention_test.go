@@ -1,14 +1,18 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 )
 
@@ -20,16 +24,43 @@ type memoryVoter struct {
 	removableIndex event.Index
 	missingIndex   event.Index
 	record         Record
+	// state has the keys other than StateKey.
+	state      sync.Map
+	clusterID  *event.ClusterID
+	leadership service.Leadership
+	// isUpgrading selects feature level 3.
+	isUpgrading bool
 }
 
-func (*memoryVoter) GetClusterID() event.ClusterID          { return testClusterID }
-func (*memoryVoter) GetLeadership() service.Leadership      { return service.Leadership{} }
+func (v *memoryVoter) GetClusterID() event.ClusterID        { return *cmp.Or(v.clusterID, &testClusterID) }
+func (*memoryVoter) ListVoters() []service.Endpoint         { return nil }
+func (v *memoryVoter) GetLeadership() service.Leadership    { return v.leadership }
 func (v *memoryVoter) FindMissingPrefix() event.Index       { return v.missingIndex }
 func (v *memoryVoter) GetBase() event.LogPosition           { return v.base }
 func (v *memoryVoter) SelectPrefix(event.Index) event.Index { return v.removableIndex }
 
-func (v *memoryVoter) ListState(string) []service.StateEntry {
-	return []service.StateEntry{{Value: v.record.Encode(), Version: v.record.version}}
+func (v *memoryVoter) GetFeatureLevel() wire.FeatureLevel {
+	if v.isUpgrading {
+		return wire.FeatureLevel3
+	}
+	return wire.FeatureLevel4
+}
+
+func (v *memoryVoter) ListState(prefix string) (entries []service.StateEntry) {
+	if prefix == StateKey {
+		return []service.StateEntry{{Value: v.record.Encode(), Version: v.record.version}}
+	}
+	for key, value := range v.state.Range {
+		if strings.HasPrefix(key.(string), prefix) {
+			entries = append(entries, service.StateEntry{Key: key.(string), Value: value.([]byte)})
+		}
+	}
+	return entries
+}
+
+func (v *memoryVoter) WriteState(_ context.Context, write service.StateWrite) (event.Index, error) {
+	v.state.Store(write.Key, write.Value)
+	return 1, nil
 }
 
 func (v *memoryVoter) ReadBatches(_ context.Context, from event.Index, _ int) ([]event.Batch, error) {

@@ -252,7 +252,7 @@ func (r *Reader) downloadObject(ctx context.Context, object ScannedObject, resul
 func retryRead[T any](ctx context.Context, read func() (T, error)) (T, error) {
 	for attempt := 1; ; attempt++ {
 		result, err := read()
-		if err == nil || attempt == scanAttemptCount || attempt > 1 && errors.Is(err, ErrDamaged) || !notify.Sleep(ctx, scanBackoff.GetNthDelay(attempt-1)) {
+		if err == nil || errors.Is(err, objectstore.ErrOffline) || attempt == scanAttemptCount || attempt > 1 && errors.Is(err, ErrDamaged) || !notify.Sleep(ctx, scanBackoff.GetNthDelay(attempt-1)) {
 			return result, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -44,7 +45,8 @@ func (a *Archiver) measureProgress(ctx context.Context, record Record) {
 // GetStatus returns the archive's progress, and a warning if it needs an operator. It never blocks.
 func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string) {
 	record, err := a.readRecord()
-	err = cmp.Or(err, a.getConfirmationError(), a.checkFailure.getError(), a.uploadFailure.getError(), a.readFailure.getError(), a.scrubFailure.getError())
+	err = cmp.Or(err, a.getConfirmationError(), a.checkFailure.getError(), a.uploadFailure.getError(), a.readFailure.getError(), a.scrubFailure.getError(),
+		a.manifestFailure.getError())
 	status = &service.ArchiveStatus{
 		Location: a.config.Store.String(), EndOffset: record.GetLast().End.EndOffset, ObjectCount: record.GetLast().Number,
 		TotalBytes: record.TotalBytes, Uploader: record.Uploader,
@@ -58,6 +60,9 @@ func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string
 	}
 	if errors.Is(err, ErrDamaged) {
 		err = fmt.Errorf("%w; check that %s is mounted and is the other voters' --archive, or put the object back", err, a.config.Store)
+	}
+	if refusal := a.GetAppendRefusal(); refusal != nil {
+		warnings = append(warnings, problem.Convert(refusal, problem.Superseded).Detail)
 	}
 	if err != nil {
 		warnings = append(warnings, fmt.Sprintf("%v. Meanwhile this voter keeps its events, and its disk has %s free", err, humanize.Bytes(uint64(status.FreeBytes))))

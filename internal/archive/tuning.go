@@ -45,6 +45,21 @@ const (
 	unreadableUploadDelay = time.Hour
 )
 
+// The manifest and successors.
+const (
+	// Each update costs requests, and a superseded cluster that is running accepts appends until the next one.
+	minManifestInterval = time.Second
+	maxManifestInterval = time.Minute
+	// manifestUpdateSlack is how late an update of a running cluster may be, as during an election.
+	manifestUpdateSlack = 3 * time.Second
+	// successorListingTimeout is the longest that a hung archive delays the start of a voter.
+	successorListingTimeout = 3 * time.Second
+	// clusterListingDuration bounds the search for more clusters to name in a refusal.
+	clusterListingDuration = time.Second
+	// statePollInterval is how soon a voter acts on a change of leadership, lineage or successors.
+	statePollInterval = 100 * time.Millisecond
+)
+
 // Transfers.
 const (
 	// However slow commits are, an object is transferred rateFactor times as fast as the log grew while it
@@ -64,6 +79,9 @@ const (
 	// maxOtherObjectCount registrations, or of as many neighboring objects, was readable.
 	unreadableAttemptCount = 2
 	maxOtherObjectCount    = 3
+	// If those reads got 503, that must also have happened minThrottledReadCount times in a row, over minThrottledDuration.
+	minThrottledReadCount = 5
+	minThrottledDuration  = 10 * time.Second
 	// restoreServerErrorTimeout outlasts the restart of one storage node, during which only its objects return 5xx.
 	restoreServerErrorTimeout = 2 * time.Minute
 	serverErrorRetryDelay     = 2 * time.Second

@@ -65,6 +65,18 @@ func (a *Archiver) uploadObject(ctx context.Context, record Record) error {
 	}
 }
 
+// addNewObject is Writer.AddObject for batches that no object has yet.
+func (a *Archiver) addNewObject(ctx context.Context, writer Writer, catalog Catalog, batches []event.Batch) (Catalog, error) {
+	if err := a.confirmManifest(ctx, catalog, probeInterval); err != nil {
+		return Catalog{}, err
+	}
+	extended, err := writer.AddObject(ctx, catalog, batches)
+	if err == nil {
+		_ = a.writeManifest(ctx, extended.GetLast()) // The object is stored. The leader repeats the write, and reports its error.
+	}
+	return extended, err
+}
+
 // rankUploader orders the voters: the last uploader first, and the leader, whose link is scarce, last.
 func rankUploader(name string, voterNames []string, lastUploader, leader string) int {
 	ranked := append([]string{lastUploader}, slices.DeleteFunc(slices.Clone(voterNames), func(other string) bool { return other == lastUploader })...)
@@ -96,8 +108,10 @@ func (a *Archiver) awaitDueBatches(ctx context.Context, record Record) (batches 
 		now := time.Now()
 		// A restored cluster can be restored in turn only once it has an object of its own.
 		isFirstAfterRestore := last.Number > 0 && last.ClusterID != clusterID && len(batches) > 0
-		if dueTime.IsZero() && slices.ContainsFunc(batches[scannedCount:], hasUserData) {
-			dueTime = now.Add(a.config.getInterval())
+		// The interval counts from the batch's timestamp, so that a restart does not prolong it. A timestamp in the future counts as now.
+		if i := slices.IndexFunc(batches[scannedCount:], hasUserData); dueTime.IsZero() && i >= 0 {
+			age := min(max(now.Sub(batches[scannedCount+i].Timestamp().Time()), 0), a.config.getInterval())
+			dueTime = now.Add(a.config.getInterval() - age)
 		}
 		// A restore must not revive a token, so its revocation does not wait for the interval.
 		if revocationTime.IsZero() && slices.ContainsFunc(batches[scannedCount:], tokenstore.HasRevocation) {

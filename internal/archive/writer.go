@@ -67,9 +67,5 @@ func (w Writer) checkStoreIdentity(ctx context.Context, catalog Catalog) error {
 		_, err := w.fetchIndex(ctx, last)
 		return err
 	}
-	missingNames, err := w.listMissingNames(ctx, getRegistrationKey(w.ClusterID, ""), w.VoterNames)
-	if 2*len(missingNames) > len(w.VoterNames) {
-		return newUnsharedStoreError(w.store, missingNames)
-	}
-	return err
+	return w.checkRegistrations(ctx)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newCommandGroup("cluster", "Give voters a new cluster ID", newClusterCreateCommand())
+	return newCommandGroup("cluster", "Give voters a new cluster ID, or resume a superseded cluster", newClusterCreateCommand(), newClusterResumeCommand())
 }
 
 func newClusterCreateCommand() *cobra.Command {

@@ -17,6 +17,9 @@ const (
 	exitSuccess  = 0
 	exitFailure  = 1
 	exitNoQuorum = 3
+	// exitPlanOnly is that of errPlanOnly, and exitUnproven that of errUnproven.
+	exitPlanOnly = 2
+	exitUnproven = 3
 )
 
 // Run executes the command that arguments name, and returns the process's exit code.
@@ -36,8 +39,13 @@ func Run(arguments []string) int {
 		stop() // A failed member must exit also while its log's destination blocks.
 	}
 	_, _ = writeLines(ctx.Done(), os.Stderr, fmt.Appendln(nil, "quorlog:", escapeLines(err.Error()))) // The exit code remains.
-	if errors.Is(err, errNoQuorum) {
+	switch {
+	case errors.Is(err, errNoQuorum):
 		return exitNoQuorum
+	case errors.Is(err, errPlanOnly):
+		return exitPlanOnly
+	case errors.Is(err, errUnproven):
+		return exitUnproven
 	}
 	return exitFailure
 }
@@ -82,6 +90,7 @@ QUORLOG_DATA_DIR sets --data-dir, and so on. For --key, --key-base64, --topic,
 		newTransferLeaderCommand(),
 		newRecoverCommand(),
 		newRestoreCommand(),
+		newBackupCommand(),
 		newVerifyCommand(),
 		newBenchCommand(),
 		newVersionCommand(),

@@ -32,6 +32,7 @@ var statusCodes = map[problem.Code]int{
 	problem.RequestIDConflict:  http.StatusUnprocessableEntity,
 	problem.Overloaded:         http.StatusTooManyRequests,
 	problem.NoQuorum:           http.StatusServiceUnavailable,
+	problem.Superseded:         http.StatusServiceUnavailable,
 	problem.Lagging:            http.StatusServiceUnavailable,
 	problem.OutcomeUnknown:     http.StatusGatewayTimeout,
 	problem.StorageFull:        http.StatusInsufficientStorage,

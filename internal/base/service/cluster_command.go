@@ -8,11 +8,16 @@ type ClusterAction string
 // ActionCreate lets voters without a cluster form one.
 const ActionCreate ClusterAction = "create"
 
+// ActionResume makes a superseded cluster accept appends again. One voter suffices, which commits it.
+const ActionResume ClusterAction = "resume"
+
 // ClusterCommand is an operator's order to one voter process. The voter does not store it, so no restart repeats it.
 type ClusterCommand struct {
 	Action ClusterAction `json:"action"`
 	// SharesArchive permits an archive that already holds another cluster.
 	SharesArchive bool `json:"shares_archive,omitempty"`
+	// SupersededBy is the cluster ID that ActionResume overrides.
+	SupersededBy string `json:"superseded_by,omitempty"`
 }
 
 // ClusterCommander takes a ClusterCommand. A refusal that a retry cannot remove is problem.InvalidRequest.

@@ -1,7 +1,6 @@
 package voterstore
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -90,60 +89,4 @@ func TestVerifyReportsADamagedLastBatch(t *testing.T) {
 	requireDamageCount(t, cloneWithRemovedLastBatch(t, host.cloneAfterPowerLoss(1), batches[2]), 0)
 	DamageBatch(t, host.disk, testLogDirectory, batches[2])
 	requireDamageCount(t, host, 1)
-}
-
-func TestVerifySeparatesALaggingLogFromAnIncompleteCopy(t *testing.T) {
-	batches := ExtendLog(nil, 1, 40, 0)
-	removeFiles := func(host machine, paths ...string) {
-		for _, path := range paths {
-			RequireNoError(t, host.disk.Remove(path))
-		}
-	}
-	removeIndexFiles := func(host machine) {
-		removeFiles(host, ListPaths(t, host.disk, testLogDirectory+"/sparse-index", ".idx")...)
-	}
-	truncateLastSegment := func(host machine) {
-		paths := ListPaths(t, host.disk, testLogDirectory, ".seg")
-		file, err := host.disk.OpenReadWrite(paths[len(paths)-1])
-		RequireNoError(t, err)
-		RequireNoError(t, errors.Join(file.Truncate(int64(len(batches[0])*2+120+len(batches[0])/2)), file.Close()))
-	}
-	for name, test := range map[string]struct {
-		segmentBytes              int64
-		hasSyncedIndex, isDamaged bool
-		modify                    func(machine)
-	}{
-		"killed":                  {segmentBytes: 2000, hasSyncedIndex: true, modify: func(machine) {}},
-		"power loss":              {segmentBytes: 2000, hasSyncedIndex: true, modify: removeIndexFiles},
-		"v0.2.0":                  {segmentBytes: 2000, modify: func(machine) {}},
-		"v0.2.0 with one segment": {segmentBytes: 6 << 20, modify: func(machine) {}},
-		"v0.2.0, only the first segment": {segmentBytes: 2000, isDamaged: true, modify: func(host machine) {
-			removeFiles(host, ListPaths(t, host.disk, testLogDirectory, ".seg")[1:]...)
-			removeIndexFiles(host)
-		}},
-		"truncated copy":                 {segmentBytes: 6 << 20, hasSyncedIndex: true, isDamaged: true, modify: truncateLastSegment},
-		"v0.2.0, truncated copy":         {segmentBytes: 6 << 20, isDamaged: true, modify: truncateLastSegment},
-		"v0.2.0, copy lacks one segment": {segmentBytes: 2000, isDamaged: true, modify: func(host machine) { removeLastSegment(t, host) }},
-		"v0.2.0, interrupted copy":       {segmentBytes: 2000, isDamaged: true, modify: func(host machine) { removeLastSegment(t, host); removeIndexFiles(host) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			host := newMachine()
-			host.segmentBytes = test.segmentBytes
-			store, _ := host.openStore(t, raft.FreshnessUnknown)
-			applyVerified(t, store, newState(1), batches[:35])
-			applyVerified(t, store, nil, batches[35:36])
-			writeStateCheckpoint(t, host, GetLogPosition(batches))
-			RequireNoError(t, store.Close())
-			if test.modify(host); !test.hasSyncedIndex {
-				removeFiles(host, "/data/"+syncedIndexFileName)
-			}
-			report, err := Verify(host.disk, "/data")
-			if err != nil || len(report.Damage) > 0 != test.isDamaged || report.UnstoredBatchCount == 4 == test.isDamaged {
-				t.Errorf("Verify returned %+v and %v, expected isDamaged to be %t, and otherwise 4 unstored batches", report, err, test.isDamaged)
-			}
-			if survivor, err := OpenReadOnlyStore(host.disk, "/data"); err != nil || survivor.SyncedIndex != 40 {
-				t.Errorf("OpenSurvivor returned %+v and %v, expected SyncedIndex 40", survivor, err)
-			}
-		})
-	}
 }

@@ -41,7 +41,6 @@ func (s *Store) installCheckpoint(image *raft.DiskImage) (isInstalled bool, err 
 			return false, err
 		}
 	}
-	s.recordInstalledIndex(checkpoint)
 	return true, s.DiscardCheckpointCopy()
 }
 

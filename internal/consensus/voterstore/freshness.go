@@ -57,17 +57,13 @@ func (s *Store) isMarkerStale(stored marker) bool {
 }
 
 func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bool) (raft.Freshness, error) {
-	syncedIndex, err := s.loadSyncedIndex()
-	if err != nil {
-		return raft.FreshnessUnknown, err
-	}
-	earlierIndex, err := readSyncedIndex(s.config.FS, s.config.DataDirectory, &s.state.current)
+	end, err := computeExpectedEnd(s.config.FS, s.config.DataDirectory, &s.state.current, s.state.current.hardState.ClusterID, s.log.LogPosition())
 	if err != nil {
 		return raft.FreshnessUnknown, err
 	}
 	// A record from before the last state write may precede a completed recovery, so a marker overrules it as it overrules damage.
-	recovery.HasLostBatches = recovery.HasLostBatches || s.log.LogPosition().Index < earlierIndex
-	isShortened := s.log.LogPosition().Index < syncedIndex
+	recovery.HasLostBatches = recovery.HasLostBatches || s.log.LogPosition().Index < end.storedIndex
+	isShortened := s.log.LogPosition().Index < end.durableIndex
 	s.hasLostBatches = recovery.HasLostBatches || isShortened
 	// Apply writes the state before the first batch, so a log without it has lost it, or was restored.
 	if isStateUnreadable || isShortened || s.state.current.stateCounter == 0 && s.log.LogPosition() != s.origin.logPosition {

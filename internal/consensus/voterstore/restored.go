@@ -19,31 +19,25 @@ const (
 	// UnfinishedFileName exists from before a restore's first write until after its last.
 	UnfinishedFileName = "restoring"
 	originVersion      = 1
-	// siblingOriginVersion is written only with a sibling, which a release that ignores it must not start on.
+	// siblingOriginVersion, which v0.3.0 wrote, adds a cluster ID that is no longer needed.
 	siblingOriginVersion = 2
 )
 
 // origin marks a data directory that a restore built. It is zero for any other.
 type origin struct {
 	source event.ClusterID
-	// sibling is raft.DiskImage.RestoreSibling.
-	sibling event.ClusterID
 	// The restored log is the batches after base, through log position.
 	base, logPosition event.LogPosition
 }
 
 // encode returns the payload of a checksummed file:
 //
-//	version u8 | source cluster ID | base log position | log position | sibling cluster ID, in version 2
+//	version u8 | source cluster ID | base log position | log position
 func (o origin) encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{originVersion}}
 	o.source.Encode(&encoder)
 	o.base.Encode(&encoder)
 	o.logPosition.Encode(&encoder)
-	if !o.sibling.IsZero() {
-		encoder.Buffer[0] = siblingOriginVersion
-		o.sibling.Encode(&encoder)
-	}
 	return encoder.Buffer
 }
 
@@ -55,9 +49,7 @@ func decodeOrigin(payload []byte) (origin, error) {
 	}
 	decoded := origin{source: event.DecodeClusterID(decoder), base: event.DecodeLogPosition(decoder), logPosition: event.DecodeLogPosition(decoder)}
 	if version == siblingOriginVersion {
-		if decoded.sibling = event.DecodeClusterID(decoder); decoded.sibling.IsZero() {
-			decoder.Failf("the sibling cluster ID is zero")
-		}
+		event.DecodeClusterID(decoder)
 	}
 	return decoded, decoder.Finish()
 }
@@ -108,11 +100,14 @@ func CreateRestoredLog(fileSystem vfs.FS, dataDirectory string, base event.LogPo
 // Append durably extends the log.
 func (r *RestoredLog) Append(batches []event.Batch) error { return r.log.Append(batches) }
 
-// Finish marks the directory as restored from cluster source. It already has the request ID index
-// and the replicated state. sibling is raft.DiskImage.RestoreSibling.
-func (r *RestoredLog) Finish(source, sibling event.ClusterID) error {
-	restored := origin{source: source, sibling: sibling, base: r.log.Base(), logPosition: r.log.LogPosition()}
+// Finish marks the directory as restored from cluster source. It already has the request ID index and the replicated state.
+// addManifest runs after the last write, while the directory still has UnfinishedFileName.
+func (r *RestoredLog) Finish(source event.ClusterID, addManifest func() error) error {
+	restored := origin{source: source, base: r.log.Base(), logPosition: r.log.LogPosition()}
 	if err := vfs.WriteChecksummedFile(r.fileSystem, filepath.Join(r.dataDirectory, OriginFileName), restored.encode()); err != nil {
+		return err
+	}
+	if err := addManifest(); err != nil {
 		return err
 	}
 	if err := vfs.RemoveIfExists(r.fileSystem, filepath.Join(r.dataDirectory, UnfinishedFileName)); err != nil {

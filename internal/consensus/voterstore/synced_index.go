@@ -49,33 +49,6 @@ func (r *stateRecord) describeSyncedIndex(index event.Index) syncedIndexRecord {
 	return syncedIndexRecord{stateCounter: r.stateCounter, stateHash: hashState(&r.hardState), index: index, logCounterBase: r.logCounterBase}
 }
 
-// loadSyncedIndex returns an index through which other files than the segments show that the log was durable.
-func (s *Store) loadSyncedIndex() (event.Index, error) {
-	record, err := readSyncedIndexRecord(s.config.FS, s.config.DataDirectory)
-	if err != nil {
-		return 0, err
-	}
-	var index event.Index
-	if record == s.state.current.describeSyncedIndex(record.index) {
-		index = record.index
-	}
-	// Only a single voter has every committed batch on its own disk. It also has no peer that would reveal their loss.
-	if len(s.config.VoterNames) == 1 {
-		index = max(index, findCheckpointIndex(s.config.FS, s.config.DataDirectory, s.state.current.hardState.ClusterID, s.log.LogPosition()))
-	}
-	return index, nil
-}
-
-// readSyncedIndex returns an index through which the log of a stopped voter was durable, with no truncation since, or 0.
-// Unlike loadSyncedIndex, it accepts a record that precedes the last state write, so it also reports a loss that the voter is recovering from.
-func readSyncedIndex(fileSystem vfs.FS, dataDirectory string, state *stateRecord) (event.Index, error) {
-	record, err := readSyncedIndexRecord(fileSystem, dataDirectory)
-	if record == state.describeSyncedIndex(record.index) || record.stateCounter < state.stateCounter && record.logCounterBase == state.logCounterBase {
-		return record.index, err
-	}
-	return 0, err
-}
-
 // readSyncedIndexRecord returns the zero record if the file is missing, damaged or of another version, because it then proves nothing.
 func readSyncedIndexRecord(fileSystem vfs.FS, dataDirectory string) (syncedIndexRecord, error) {
 	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, syncedIndexFileName))

@@ -32,6 +32,8 @@ type Report struct {
 	HasTornTail bool `json:"has_torn_tail"`
 	// UnstoredBatchCount counts the committed batches after LastIndex that the voter had not stored when it stopped. It fetches them at its next start.
 	UnstoredBatchCount uint64 `json:"unstored_batch_count,omitempty"`
+	// HasLostData is true if the voter knows that it has lost data, and had not recovered yet.
+	HasLostData bool `json:"has_lost_data,omitempty"`
 	// Damage is empty if the directory is intact.
 	Damage []segment.Damage `json:"damage"`
 }
@@ -78,90 +80,109 @@ func newReport(role service.Role, segments *segment.Report) Report {
 	return report
 }
 
+// voterVerifier checks one voter's directory.
+type voterVerifier struct {
+	fileSystem vfs.FS
+	directory  string
+	state      stateRecord
+	restored   origin
+	segments   segment.Report
+	clusterID  event.ClusterID
+}
+
+func (v *voterVerifier) addDamage(path, detail string) {
+	v.segments.Damage = append(v.segments.Damage, segment.Damage{File: path, Detail: detail})
+}
+
+// isNewlyRestored is true for the output of a restore, which has no state files until a voter starts on it.
+func (v *voterVerifier) isNewlyRestored() bool {
+	return v.restored != (origin{}) && v.state.stateCounter == 0
+}
+
 func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	copies, err := readStateCopies(fileSystem, dataDirectory)
 	if err = cmp.Or(err, logstate.CheckFormat(fileSystem, dataDirectory)); err != nil {
 		return Report{}, err
 	}
-	state := copies.getNewestRecord()
-	logDirectory := filepath.Join(dataDirectory, LogDirectoryName)
-	restored, err := loadOrigin(fileSystem, dataDirectory, &state)
-	if err != nil {
+	v := &voterVerifier{fileSystem: fileSystem, directory: dataDirectory, state: copies.getNewestRecord()}
+	if v.restored, err = loadOrigin(fileSystem, dataDirectory, &v.state); err != nil {
 		return Report{}, err
 	}
-	// A restored directory has no state files until a voter starts on it.
-	isNewlyRestored := restored != (origin{}) && state.stateCounter == 0
-	segments, err := segment.Verify(fileSystem, logDirectory, state.logBase, state.truncateFrom)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := v.verifyLog(); err != nil {
 		return Report{}, err
 	}
-	addDamage := func(path, detail string) {
-		segments.Damage = append(segments.Damage, segment.Damage{File: path, Detail: detail})
-	}
-	if err != nil && state.stateCounter > 0 {
-		addDamage(logDirectory, "the log directory is missing")
-	}
-	if isNewlyRestored && segments.ClusterID.IsZero() && segments.LogPosition != restored.logPosition {
-		addDamage(logDirectory, fmt.Sprintf("the log ends at batch %d, and was restored through batch %d", segments.LogPosition.Index, restored.logPosition.Index))
-	}
-	clusterID := cmp.Or(state.hardState.ClusterID, segments.ClusterID)
-	expectedIndex, err := readSyncedIndex(fileSystem, dataDirectory, &state)
-	if err != nil {
+	if err := v.verifyOtherFiles(); err != nil {
 		return Report{}, err
 	}
-	// The next start replaces the checkpoints with the staged ones, of which some files may have moved already.
-	_, err = vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, stagingDirectoryName, completeName))
-	isInstalling := err == nil
-	if !isNewlyRestored && (expectedIndex == 0 || expectedIndex != segments.LogPosition.Index) {
-		// One of several voters can checkpoint committed batches that it has not stored. The synced index, if any, covers the start of each segment.
-		hasWholeLog := len(state.voterNames) > 1 && (segments.HasOpenSegment || expectedIndex > 0 && !segments.MayLackEnd)
-		if expectedIndex = max(expectedIndex, restored.logPosition.Index); !isInstalling && !hasWholeLog {
-			expectedIndex = max(expectedIndex, findOwnCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.LogPosition))
-		}
-		if segments.LacksNextSegment {
-			expectedIndex = max(expectedIndex, segments.LogPosition.Index+1)
-		}
-	}
-	if expectedIndex > segments.LogPosition.Index {
-		segments.Damage = append(segments.Damage, segment.Damage{
-			File: logDirectory, Range: segment.Range{First: segments.LogPosition.Index + 1, Last: expectedIndex},
-			Detail: "the log ends before batches that other files of this directory record; it is an incomplete copy, or its voter stopped before it had stored them",
-		})
-	}
-	for _, retained := range ListRetainedSegments(dataDirectory) {
-		damage, err := retained.verifySegments()
-		if err != nil {
-			return Report{}, err
-		}
-		segments.Damage = append(segments.Damage, damage...)
-	}
-	if !isInstalling {
-		if err := dedup.Verify(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName), addDamage); err != nil {
-			return Report{}, err
-		}
-		verifyPrefixCoverage(fileSystem, dataDirectory, clusterID, state.logBase, addDamage)
-	}
-	if !clusterID.IsZero() || isNewlyRestored {
-		logstate.Verify(fileSystem, dataDirectory, clusterID, addDamage)
-	}
+	needsState := v.state.stateCounter > 0 || !v.segments.ClusterID.IsZero() || v.segments.SegmentCount > 0 && v.state.logBase.Index == 0 && !v.isNewlyRestored()
 	for i := range copies {
 		switch {
 		case copies[i].isDamaged:
-			addDamage(copies[i].path, "the state file fails verification")
-		case copies[i].record.stateCounter == 0 && (state.stateCounter > 0 || !segments.ClusterID.IsZero() || segments.SegmentCount > 0 && state.logBase.Index == 0 && !isNewlyRestored):
-			addDamage(copies[i].path, "the state file is missing or blank")
+			v.addDamage(copies[i].path, "the state file fails verification")
+		case copies[i].record.stateCounter == 0 && needsState:
+			v.addDamage(copies[i].path, "the state file is missing or blank")
 		}
 	}
-	stateID := state.hardState.ClusterID
-	if segments.ClusterID = cmp.Or(segments.ClusterID, stateID); !stateID.IsZero() && stateID != segments.ClusterID {
-		addDamage(logDirectory, fmt.Sprintf("the log belongs to cluster %v and the state files to cluster %v", segments.ClusterID, stateID))
-	}
-	report := newReport(service.RoleVoter, &segments)
-	report.Name = state.name
-	if index := findCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.LogPosition); index > segments.LogPosition.Index && len(report.Damage) == 0 {
-		report.UnstoredBatchCount = uint64(index - segments.LogPosition.Index)
+	v.segments.ClusterID = cmp.Or(v.segments.ClusterID, v.clusterID)
+	report := newReport(service.RoleVoter, &v.segments)
+	report.Name, report.HasLostData = v.state.name, v.state.hardState.HasLostData
+	if index := findCheckpointIndex(fileSystem, dataDirectory, v.clusterID, v.segments.LogPosition); index > report.LastIndex && len(report.Damage) == 0 {
+		report.UnstoredBatchCount = uint64(index - report.LastIndex)
 	}
 	return report, nil
+}
+
+// verifyLog sets segments and clusterID.
+func (v *voterVerifier) verifyLog() (err error) {
+	logDirectory := filepath.Join(v.directory, LogDirectoryName)
+	v.segments, err = segment.Verify(v.fileSystem, logDirectory, v.state.logBase, v.state.truncateFrom)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if err != nil && v.state.stateCounter > 0 {
+		v.addDamage(logDirectory, "the log directory is missing")
+	}
+	last, logID, stateID := v.segments.LogPosition, v.segments.ClusterID, v.state.hardState.ClusterID
+	if v.clusterID = cmp.Or(stateID, logID); !logID.IsZero() && logID != v.clusterID {
+		v.addDamage(logDirectory, fmt.Sprintf("the log belongs to cluster %v and the state files to cluster %v", logID, stateID))
+	}
+	end, err := computeExpectedEnd(v.fileSystem, v.directory, &v.state, v.clusterID, last)
+	// A voter that has recorded this end has replaced the restored log, as after it joined another cluster.
+	if !v.isNewlyRestored() && (end.storedIndex == 0 || end.storedIndex != last.Index) {
+		end.storedIndex = max(end.storedIndex, v.restored.logPosition.Index)
+	}
+	switch {
+	case v.isNewlyRestored() && logID.IsZero() && last != v.restored.logPosition:
+		v.addDamage(logDirectory, fmt.Sprintf("the log ends at batch %d, and was restored through batch %d", last.Index, v.restored.logPosition.Index))
+	case end.storedIndex > last.Index:
+		v.segments.Damage = append(v.segments.Damage, segment.Damage{
+			File: logDirectory, Range: segment.Range{First: last.Index + 1, Last: end.storedIndex},
+			Detail: "the log ends before batches that its voter had stored, as an incomplete copy does",
+		})
+	case v.segments.IsTruncated && findCheckpointIndex(v.fileSystem, v.directory, v.clusterID, last) > last.Index:
+		v.addDamage(logDirectory, "the last segment file ends within a batch, as that of an incomplete copy does")
+	}
+	return err
+}
+
+func (v *voterVerifier) verifyOtherFiles() error {
+	for _, retained := range ListRetainedSegments(v.directory) {
+		damage, err := retained.verifySegments()
+		if err != nil {
+			return err
+		}
+		v.segments.Damage = append(v.segments.Damage, damage...)
+	}
+	// The next start replaces the checkpoints with the staged ones, of which some files may have moved already.
+	if _, err := vfs.ReadChecksummedFile(v.fileSystem, filepath.Join(v.directory, stagingDirectoryName, completeName)); err != nil {
+		if err := dedup.Verify(v.fileSystem, filepath.Join(v.directory, dedup.DirectoryName), v.addDamage); err != nil {
+			return err
+		}
+		verifyPrefixCoverage(v.fileSystem, v.directory, v.clusterID, v.state.logBase, v.addDamage)
+	}
+	if !v.clusterID.IsZero() || v.isNewlyRestored() {
+		logstate.Verify(v.fileSystem, v.directory, v.clusterID, v.addDamage)
+	}
+	return nil
 }
 
 // verifyPrefixCoverage reports the checkpoints that do not cover the removed prefix of the log, which ends at base.

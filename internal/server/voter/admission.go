@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,19 +51,12 @@ func (m *mesh) admitVoter(conn *transport.Conn) (address string, err error) {
 // recordAdmission precedes the first Raft message on conn, whose peer advertises address.
 func (m *mesh) recordAdmission(id raft.VoterID, conn *transport.Conn, address string) {
 	m.updatePeerLane(id, laneControl, func(route *peerLane) {
-		route.statedAddress, route.firstStatedAddress = address, cmp.Or(route.firstStatedAddress, address)
+		route.statedAddress = address
 		m.detectRelocationLocked()
 		m.consensus.features.observeVoter(id, conn.Version())
 		m.consensus.node.Paths.SetChecked(id, conn.Version() >= wire.Version3)
 	})
 	m.consensus.wallClocks.sendReading(conn)
-}
-
-// getFirstPeerAddress returns what the named voter advertised when this voter first admitted it, or "".
-func (c *consensus) getFirstPeerAddress(name string) string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.mesh.peers[slices.Index(c.names, name)][laneControl].firstStatedAddress
 }
 
 // compareHistories returns errDiverged if either side finds that the other's commit position is not in its log, or if isOriginalVoter holds.

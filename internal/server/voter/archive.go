@@ -8,14 +8,13 @@ import (
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/read/keyindex"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 	"github.com/quorlog/quorlog/internal/server/member"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 	"github.com/quorlog/quorlog/internal/storage/segment"
-	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 var errNoArchive = errors.New("the cluster has an archive and this voter has no --archive, so it can neither read nor remove archived events; " +
@@ -38,29 +37,15 @@ type tieredLog struct {
 	checkpointProgress atomic.Pointer[service.CatchUpProgress]
 }
 
-func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus, image raft.DiskImage) (*tieredLog, error) {
+func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus) (*tieredLog, error) {
 	t, options := &tieredLog{Log: store.Log(), host: host, store: store, consensus: c}, host.Config.Archive
-	addresses := map[string]string{}
-	for _, voter := range host.Config.Voters {
-		addresses[voter.Name] = voter.Address
-	}
-	// A copy of the cluster may get the original's --archive only at a later start.
-	startTerm, err := updateStartTerm(vfs.OS, host.Config.DataDirectory, addresses, image.State.Term)
-	if err != nil {
-		c.logger.Warn("cannot record the voters' addresses; if they have all changed, `quorlog restore` may report too late an offset for that move", "error", err)
-	}
 	if !options.IsEnabled() {
 		return t, nil
 	}
-	// Voters that advertise other addresses than --voters has may be a copy's with the original's --advertise, unless a marker covers the change of --voters.
-	var getPeerAddress func(name string) string
-	if addresses[host.Config.Name] == host.Config.AdvertiseAddress || image.Freshness == raft.FreshnessProven && startTerm == image.State.Term {
-		getPeerAddress = c.getFirstPeerAddress
-	}
 	objects, err := objectstore.Open(options.Config)
 	t.archiver = archive.NewArchiver(archive.Config{
-		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Scheduler: host.Scheduler, Logger: c.logger,
-		IsAccepted: c.isVerified, StartTerm: startTerm, GetPeerAddress: getPeerAddress,
+		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, Scheduler: host.Scheduler, Logger: c.logger,
+		IsAccepted: c.isVerified,
 	})
 	return t, err
 }
@@ -118,6 +103,10 @@ func (t *tieredLog) GetClusterID() event.ClusterID {
 }
 
 func (t *tieredLog) GetLeadership() service.Leadership { return t.consensus.getLeadership() }
+
+func (t *tieredLog) GetFeatureLevel() wire.FeatureLevel { return t.host.Identity.FeatureLevel() }
+
+func (t *tieredLog) ListVoters() []service.Endpoint { return t.host.Config.Voters }
 
 func (t *tieredLog) ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error) {
 	return t.consensus.log.ReadBatches(ctx, from, maxBytes)

@@ -41,6 +41,9 @@ func newCreation(config member.Config, c *consensus, image raft.DiskImage) (*cre
 
 // RunClusterCommand implements service.ClusterCommander.
 func (r *creation) RunClusterCommand(ctx context.Context, command service.ClusterCommand) error {
+	if command.Action == service.ActionResume {
+		return r.consensus.tieredLog.overrideSuccessor(ctx, command.SupersededBy)
+	}
 	if command.Action != service.ActionCreate {
 		return problem.Errorf(problem.InvalidRequest, "action is %.64q; use %q", command.Action, service.ActionCreate)
 	}
@@ -50,7 +53,7 @@ func (r *creation) RunClusterCommand(ctx context.Context, command service.Cluste
 		return nil
 	case !r.pinnedID.IsZero():
 		return problem.Errorf(problem.InvalidRequest, pinnedVoterWarning, r.pinnedID)
-	case c.tieredLog.archiver != nil && !r.isRestored:
+	case c.tieredLog.archiver != nil:
 		if err := c.tieredLog.archiver.CheckNewCluster(ctx, command.SharesArchive); err != nil {
 			return problem.Errorf(problem.InvalidRequest, "%v", err)
 		}

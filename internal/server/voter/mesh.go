@@ -76,8 +76,6 @@ type peerLane struct {
 	inbound *transport.Conn
 	// statedAddress is from the latest connection.
 	statedAddress string
-	// firstStatedAddress is from the first connection.
-	firstStatedAddress string
 	// mismatch is why that voter cannot be part of this cluster, or nil.
 	mismatch error
 	// mismatchAt is when a handshake last showed mismatch, which stays after that voter has stopped.

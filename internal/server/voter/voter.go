@@ -57,12 +57,16 @@ func runUntilCheckpoint(ctx context.Context, config member.Config, attestations 
 	if err != nil {
 		return err
 	}
+	if err := adoptDirectory(config.DataDirectory); err != nil {
+		config.Logger.Warn("cannot mark the data directory as this voter's own, so `quorlog verify` cannot prove it complete", "error", err)
+	}
 	c, err := assembleConsensus(host, names, store, image, *attestations)
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
 	defer func() { *attestations = c.getAttestations() }()
 
+	c.tieredLog.findSuccessors(ctx)
 	serving, stopServing := context.WithCancelCause(context.Background())
 	defer stopServing(nil)
 	defer context.AfterFunc(ctx, func() {
@@ -140,7 +144,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	if c.creation, err = newCreation(config, c, image); err != nil {
 		return nil, err
 	}
-	if c.tieredLog, err = newTieredLog(host, store, c, image); err != nil {
+	if c.tieredLog, err = newTieredLog(host, store, c); err != nil {
 		return nil, err
 	}
 	c.log = host.NewFeed(c.tieredLog, image.Committed)
@@ -153,6 +157,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		FindPartitionCount: func(topic string) int { return c.state.FindPartitionCount(topic) },
 		GroupReplies:       func(deliver func()) { c.uplinkServer.GroupReplies(deliver) }, ConfirmCommit: leaderService{consensus: c}.ConfirmCommit,
+		GetAppendRefusal: c.tieredLog.getAppendRefusal,
 	})
 	c.state = openState(host, c.log, c.tieredLog.Base)
 	c.features = newFeatureLevel(c, image.Committed.Index)

@@ -1,15 +1,20 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/quorlog/quorlog/internal/base/notify"
 )
 
 // bucketStore keeps objects below a prefix of an S3-compatible bucket.
@@ -18,6 +23,8 @@ type bucketStore struct {
 	bucket string
 	// prefix is empty or ends with a slash.
 	prefix string
+	// retriesThrottling is Config.RetriesThrottling.
+	retriesThrottling bool
 }
 
 func formatPrefix(directory string) string {
@@ -40,13 +47,16 @@ func (b bucketStore) OpenRange(ctx context.Context, key string, offset, length i
 		return nil, err
 	}
 	body, _, header, err := b.client.GetObject(ctx, b.bucket, b.prefix+key, options)
+	for deadline := time.Now().Add(readRetryDuration); b.waitForRetry(ctx, err, deadline); {
+		body, _, header, err = b.client.GetObject(ctx, b.bucket, b.prefix+key, options)
+	}
 	switch response := minio.ToErrorResponse(err); {
 	case response.Code == minio.NoSuchKey:
 		return nil, ErrNotFound
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, ErrMissing
 	case response.Code == "InvalidObjectState":
-		return nil, fmt.Errorf("%w: its storage class is offline", ErrMissing)
+		return nil, fmt.Errorf("get %s: %w", key, ErrOffline)
 	case response.StatusCode >= http.StatusInternalServerError && response.Code != "SlowDown", errors.As(err, new(*url.Error)) && ctx.Err() == nil:
 		return nil, fmt.Errorf("get %s: %w", key, unreadableError{err})
 	case err != nil:
@@ -86,12 +96,38 @@ func explainError(err error) error {
 	return err
 }
 
+// waitForRetry reports whether the request that returned err is to be repeated now.
+func (b bucketStore) waitForRetry(ctx context.Context, err error, deadline time.Time) bool {
+	return b.retriesThrottling && IsThrottled(err) && time.Now().Before(deadline) && notify.Sleep(ctx, throttlingRetryDelay/2+rand.N(throttlingRetryDelay))
+}
+
+// ListKeys resumes a throttled listing after its last key, because a long one would otherwise never end.
 func (b bucketStore) ListKeys(ctx context.Context, directory string, visit func(string)) error {
-	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix + formatPrefix(directory), Recursive: true}) {
-		if object.Err != nil {
-			return explainError(object.Err)
+	options := minio.ListObjectsOptions{Prefix: b.prefix + formatPrefix(directory), Recursive: true}
+	for deadline := time.Now().Add(listingRetryDuration); ; {
+		lastKey, err := b.listKeysOnce(ctx, options, visit)
+		if lastKey != "" {
+			options.StartAfter, deadline = lastKey, time.Now().Add(listingRetryDuration)
 		}
-		visit(strings.TrimPrefix(object.Key, b.prefix))
+		if !b.waitForRetry(ctx, err, deadline) {
+			return explainError(err)
+		}
 	}
-	return ctx.Err() // The iterator ends silently when ctx does, and a partial list must not pass for the whole.
+}
+
+func (b bucketStore) listKeysOnce(ctx context.Context, options minio.ListObjectsOptions, visit func(string)) (lastKey string, _ error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(listingStallTimeout, func() { cancel(fmt.Errorf("the listing made no progress for %s", listingStallTimeout)) })
+	defer stallTimer.Stop()
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
+		if object.Err != nil {
+			return lastKey, cmp.Or(context.Cause(ctx), object.Err)
+		}
+		if stallTimer.Reset(listingStallTimeout); object.Key > options.StartAfter {
+			lastKey = object.Key
+			visit(strings.TrimPrefix(object.Key, b.prefix))
+		}
+	}
+	return lastKey, context.Cause(ctx) // The iterator ends silently when ctx does, and a partial list must not pass for the whole.
 }

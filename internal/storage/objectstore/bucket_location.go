@@ -60,7 +60,7 @@ func openBucket(config Config) (Store, error) {
 	if err := checkAmazonRegion(client, endpoint, region); err != nil {
 		return nil, err
 	}
-	return bucketStore{client: client, bucket: location.Host, prefix: formatPrefix(location.Path)}, nil
+	return bucketStore{client: client, bucket: location.Host, prefix: formatPrefix(location.Path), retriesThrottling: config.RetriesThrottling}, nil
 }
 
 // checkAmazonRegion fails if the library does not know region, and would send its requests to defaultRegion.

@@ -54,7 +54,7 @@ func TestBucketDistinguishesMissingObjectsFromOutages(t *testing.T) {
 	}{
 		"missing":               {newErrorHandler(http.StatusNotFound, "NoSuchKey"), true},
 		"truncated":             {newErrorHandler(http.StatusRequestedRangeNotSatisfiable, "InvalidRange"), true},
-		"storage class":         {newErrorHandler(http.StatusForbidden, "InvalidObjectState"), true},
+		"storage class":         {handler: newErrorHandler(http.StatusForbidden, "InvalidObjectState")},
 		"bucket does not exist": {handler: newErrorHandler(http.StatusNotFound, "NoSuchBucket")},
 		"s3:ListBucket":         {handler: newErrorHandler(http.StatusForbidden, "AccessDenied")},
 		`region "eu-west-1"`:    {handler: newErrorHandler(http.StatusMovedPermanently, "PermanentRedirect")},

@@ -145,22 +145,3 @@ func (d directoryStore) walkKeys(ctx context.Context, directory string, visit fu
 		return ctx.Err()
 	})
 }
-
-// ListEmptyDirectories returns the directories of store that match one of patterns and have no entry except lost+found. A bucket has none.
-// Only a failed write, an operator's deletion or an absent or wrong mount leaves one. Errors are left to ListKeys, which reads the same directories.
-func ListEmptyDirectories(store Store, patterns ...string) (empty []string) {
-	directory, isDirectory := store.(directoryStore)
-	if !isDirectory {
-		return nil
-	}
-	for _, pattern := range patterns {
-		matches, _ := fs.Glob(os.DirFS(directory.root), pattern)
-		for _, match := range matches {
-			entries, err := os.ReadDir(filepath.Join(directory.root, match))
-			if err == nil && (len(entries) == 0 || len(entries) == 1 && entries[0].Name() == "lost+found") {
-				empty = append(empty, match)
-			}
-		}
-	}
-	return empty
-}

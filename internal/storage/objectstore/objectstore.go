@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -19,6 +20,9 @@ var ErrMissing = errors.New("the object is missing or truncated")
 
 // ErrNotFound is the ErrMissing of a whole object.
 var ErrNotFound = fmt.Errorf("%w", ErrMissing)
+
+// ErrOffline is wrapped for an intact object in a storage class that needs a restore request before a read.
+var ErrOffline = errors.New("the object is in an offline storage class, such as Glacier; send the store a restore request for it")
 
 // unreadableError marks a bucket's reply for IsUnreadable.
 type unreadableError struct{ error }
@@ -34,10 +38,16 @@ func IsUnreadable(err error) bool {
 // IsServerError selects the errors of IsUnreadable that come from a bucket: a 5xx reply or a closed connection.
 func IsServerError(err error) bool { return errors.As(err, new(unreadableError)) }
 
-// IsAccessDenied reports whether the store has answered that the caller lacks a permission.
+// IsThrottled reports whether a bucket has answered that it is overloaded or briefly unavailable.
+func IsThrottled(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusTooManyRequests
+}
+
+// IsAccessDenied reports whether the store has answered that the caller lacks a permission, or must first send a restore request.
 func IsAccessDenied(err error) bool {
 	var response minio.ErrorResponse
-	return errors.Is(err, fs.ErrPermission) || errors.As(err, &response) && response.Code == minio.AccessDenied
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, ErrOffline) || errors.As(err, &response) && response.Code == minio.AccessDenied
 }
 
 // Store is safe for concurrent use. Keys are relative paths with forward slashes.
@@ -61,6 +71,8 @@ type Config struct {
 	Location string
 	// CredentialsFile is an AWS credentials file. If it is empty, the environment has the keys.
 	CredentialsFile string
+	// RetriesThrottling makes a bucket repeat its reads and listings while it answers 503 or 429, for a caller that would otherwise give up.
+	RetriesThrottling bool
 }
 
 // IsDirectory reports whether Location is a path and not a URL.

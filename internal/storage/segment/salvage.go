@@ -36,7 +36,7 @@ func ListLogFiles(fileSystem vfs.FS, path string) (files []LogFile, _ error) {
 	return files, err
 }
 
-// Salvager reads whatever is intact in the log of a stopped voter, and writes nothing.
+// Salvager reads whatever is intact in the log of a stopped voter or the cache of a stopped follower, and writes nothing.
 type Salvager struct {
 	// ClusterID is zero if no segment header has one.
 	ClusterID event.ClusterID
@@ -49,20 +49,24 @@ type Salvager struct {
 	// DamagedTailBytes follow the record of Last, and are unreadable or fail verification. They are
 	// a torn write or batches that may have been acknowledged, and nothing in the file shows which.
 	DamagedTailBytes int64
-	// IsTruncated is true if the last segment's file ends within a record. LacksNextSegment is as in Report.
-	IsTruncated, LacksNextSegment bool
+	// IsTruncated is true if the last segment's file ends within a record.
+	IsTruncated bool
+	// IsCache is true for a follower's Cache.
+	IsCache bool
+	// BaseIndex precedes the first batch of the log.
+	BaseIndex event.Index
 
 	directory directory
 	segments  []descriptor
-	// The log is the batches after baseIndex and before endIndex.
-	baseIndex, endIndex event.Index
+	// The log ends before endIndex.
+	endIndex event.Index
 }
 
 // NewSalvager reads the end of the log in path. base and truncateFrom are as in LogConfig.
 func NewSalvager(fileSystem vfs.FS, path string, base event.LogPosition, truncateFrom event.Index) (*Salvager, error) {
 	s := &Salvager{
 		Last: base, CommitIndex: base.Index, SyncedIndex: base.Index,
-		directory: directory{fileSystem: fileSystem, path: path, suffix: logSuffix}, baseIndex: base.Index, endIndex: cmp.Or(truncateFrom, maxIndex),
+		directory: directory{fileSystem: fileSystem, path: path, suffix: logSuffix}, BaseIndex: base.Index, endIndex: cmp.Or(truncateFrom, maxIndex),
 	}
 	names, err := fileSystem.List(path)
 	if err == nil {
@@ -84,6 +88,23 @@ func NewSalvager(fileSystem vfs.FS, path string, base event.LogPosition, truncat
 	return s, nil
 }
 
+// NewCacheSalvager reads the end of the Cache in path. A cache has only committed batches, and its damage is a hole.
+func NewCacheSalvager(fileSystem vfs.FS, path string) (*Salvager, error) {
+	s := &Salvager{IsCache: true, directory: directory{fileSystem: fileSystem, path: path, suffix: cacheSuffix}, endIndex: maxIndex}
+	names, err := fileSystem.List(path)
+	if err == nil {
+		s.segments, err = s.directory.parseNames(names)
+	}
+	for i := len(s.segments) - 1; i >= 0 && err == nil && s.ClusterID.IsZero(); i-- {
+		err = s.inspectSegment(s.segments[i], false)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the cache in %s: %w", path, err)
+	}
+	s.CommitIndex, s.SyncedIndex = s.Last.Index, s.Last.Index
+	return s, nil
+}
+
 func (s *Salvager) inspectSegment(segment descriptor, hasTail bool) error {
 	reader, err := s.directory.openReader(segment, readMode{isSealed: true, isCold: true})
 	if err != nil {
@@ -100,7 +121,6 @@ func (s *Salvager) inspectSegment(segment descriptor, hasTail bool) error {
 		s.DamagedTailBytes, err = reader.countUsedBytes(result.index.end.position)
 	}
 	if err == nil && hasTail {
-		s.LacksNextSegment = s.directory.wasSealedAt(segment, s.Last)
 		s.IsTruncated, err = reader.endsWithinRecord(result.index.end.position)
 	}
 	return err
@@ -116,7 +136,7 @@ func (s *Salvager) ReplaceDamagedBatch(batch event.Batch) {
 // ListBatches yields the intact batches in ascending order, with gaps where the log is damaged.
 func (s *Salvager) ListBatches() iter.Seq2[event.Batch, error] {
 	return func(yield func(event.Batch, error) bool) {
-		lastIndex, isRunning := s.baseIndex, true
+		lastIndex, isRunning := s.BaseIndex, true
 		for i := 0; i < len(s.segments) && isRunning; i++ {
 			err := s.scanSegment(s.segments[i], func(batch event.Batch) bool {
 				if batch.Index() > lastIndex && batch.Index() < s.endIndex {

@@ -32,11 +32,8 @@ type Report struct {
 	// HasTornTail is true if a log ends with bytes that no record shows to have been synced and
 	// that fail verification, as a crash leaves them.
 	HasTornTail bool
-	// MayLackEnd is true if a log has no segment, or its last one was sealed or ends within a record.
-	// HasOpenSegment is true if, without those signs, the last segment has room for any batch, or the sparse index files look complete.
-	MayLackEnd, HasOpenSegment bool
-	// LacksNextSegment is true if a log's last segment was sealed at LogPosition, which happens only once its successor is durable.
-	LacksNextSegment bool
+	// IsTruncated is true if the file of a log's last segment ends within a record.
+	IsTruncated bool
 }
 
 // Verify checks every checksum and the checksum chain of the log or cache in path, and writes nothing.
@@ -60,15 +57,13 @@ func Verify(fileSystem vfs.FS, path string, base event.LogPosition, truncateFrom
 			return checker.report, err
 		}
 	}
-	return Report{LogPosition: base, MayLackEnd: true}, nil
+	return Report{LogPosition: base}, nil
 }
 
 type verifier struct {
 	directory
 	endIndex event.Index
 	report   Report
-	// segments are those of verifySegments.
-	segments []descriptor
 }
 
 func (v *verifier) addDamage(segment descriptor, damaged Range, detail string) {
@@ -82,7 +77,7 @@ func (v *verifier) addMissingSegment(segment, next descriptor) {
 }
 
 func (v *verifier) verifySegments(base event.LogPosition, segments []descriptor) error {
-	v.report, v.segments = Report{IsCache: v.isCache(), SegmentCount: len(segments)}, segments
+	v.report = Report{IsCache: v.isCache(), SegmentCount: len(segments)}
 	if segments[0].previous.Index > base.Index {
 		v.addMissingSegment(descriptor{previous: base}, segments[0])
 	}
@@ -117,7 +112,7 @@ func (v *verifier) verifySegment(segment descriptor, later []descriptor) error {
 		result.checkEnd(segment, later[0].previous)
 	case !v.isCache():
 		v.separateTornTail(segment, &result)
-		if err := v.inspectLogEnd(reader, result.index.end.position); err != nil {
+		if v.report.IsTruncated, err = reader.endsWithinRecord(result.index.end.position); err != nil {
 			return err
 		}
 	}
@@ -166,20 +161,6 @@ func isTornIndexFile(contents []byte) bool {
 	return len(contents) == 0 || len(contents)%vfs.SectorBytes == 0 && int64(binary.LittleEndian.Uint32(contents)) > payloadBytes
 }
 
-// inspectLogEnd sets MayLackEnd, HasOpenSegment and LacksNextSegment. The intact records of the last segment end at position.
-func (v *verifier) inspectLogEnd(reader *fileReader, position int64) error {
-	isTruncated, err := reader.endsWithinRecord(position)
-	if err != nil {
-		return err
-	}
-	unusedBytes, last := reader.size-position, len(v.segments)-1
-	v.report.MayLackEnd = isTruncated || unusedBytes == 0 || v.hasIndexFile(v.segments[last])
-	v.report.LacksNextSegment = v.endIndex == maxIndex && v.wasSealedAt(v.segments[last], v.report.LogPosition)
-	// A segment with room for any batch is not sealed. Otherwise its missing index file counts only if that of its predecessor was copied.
-	v.report.HasOpenSegment = !v.report.MayLackEnd && (unusedBytes >= recordHeaderBytes+event.MaxBatchBytes || last > 0 && v.hasIndexFile(v.segments[last-1]))
-	return nil
-}
-
 // endsWithinRecord reports whether the file ends within its header, or within the record at position.
 // No write leaves that, because a Log allocates the space first.
 func (r *fileReader) endsWithinRecord(position int64) (bool, error) {
@@ -190,25 +171,6 @@ func (r *fileReader) endsWithinRecord(position int64) (bool, error) {
 	// length is 0 unless the header is intact.
 	length, _ := parseRecordLength(header, position)
 	return r.size-position < int64(length) || len(header) < minRecordBytes && countNonZeroBytes(header) > 0, nil
-}
-
-// wasSealedAt reports whether the sparse index file of segment ends at log position. One that ends elsewhere may have outlasted a truncation.
-func (d directory) wasSealedAt(segment descriptor, logPosition event.LogPosition) bool {
-	payload, err := vfs.ReadChecksummedFile(d.fileSystem, d.getIndexPath(segment))
-	if err != nil {
-		return false
-	}
-	index, err := decodeSparseIndex(payload)
-	return err == nil && index.end.logPosition == logPosition
-}
-
-// hasIndexFile reports whether segment has a sparse index file, which is written when it is sealed.
-func (v *verifier) hasIndexFile(segment descriptor) bool {
-	file, err := v.fileSystem.Open(v.getIndexPath(segment))
-	if err == nil {
-		file.Close()
-	}
-	return err == nil
 }
 
 // checkTail reports the damage to a log's last segment that its contents, after end, would show as a torn write or as unused space.

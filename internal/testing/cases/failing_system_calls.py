@@ -8,7 +8,8 @@ import random
 import signal
 import time
 
-from harness import QUORLOG, Cluster, are_ready, create_archive_flags, expect, list_warnings, poll_until, run_case, run_command, start_process, stop_members
+from harness import (QUORLOG, Cluster, are_ready, create_archive_flags, expect, list_warnings, poll_until, run_case, run_command, run_restore,
+                     start_process, stop_members)
 from lib_reports import EventSource, Producer, expect_log, send_appends
 
 ERRORS_BY_CALLS = {
@@ -62,9 +63,9 @@ def check_failing_system_calls():
     expect(poll_until(lambda: tail.offsets == list(range(event_count)), 20), f"the tail has {len(tail.offsets)} of {event_count} events")
     expect(poll_until(lambda: cluster.get_archive_end_offset() == event_count, 40), "the archive is incomplete")
     stop_members(cluster.members, signal.SIGTERM)
-    for arguments in [*(["verify", "--data-dir", voter.data_directory] for voter in cluster.voters), ["restore", "--archive", "archive", "--data-dir", "restored"]]:
-        result = run_command(QUORLOG, *arguments)
-        expect(result.returncode == 0, f"{arguments} failed: {result.stderr}")
+    for result in [*(run_command(QUORLOG, "verify", "--data-dir", voter.data_directory) for voter in cluster.voters),
+                   run_restore("--archive", "archive", "--data-dir", "restored", accepts_unproven=False)]:
+        expect(result.returncode == 0, f"{result.args} failed: {result.stderr}")
     return f"{fault_count} faults, {exit_count} exits, {event_count} events"
 
 

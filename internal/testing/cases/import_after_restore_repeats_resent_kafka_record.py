@@ -9,7 +9,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, expect, require, run_case, run_required, start_process, stop_members, wait_until
+from harness import IS_CONTROL, expect, require, require_restore, run_case, run_required, start_process, stop_members, wait_until
 from lib_kafka import KafkaProxy, create_cluster, run_cli
 
 
@@ -33,7 +33,7 @@ def check_import_skips_stored_record():
     Path("export.jsonl").write_text(run_cli(cluster, "read", "--format", "jsonl"))
 
     stop_members([member for member in cluster.members if member is not survivor])
-    run_required(QUORLOG, "restore", "--source", survivor.data_directory, "--data-dir", "restored")
+    require_restore("--source", survivor.data_directory, "--data-dir", "restored")
     for voter in cluster.voters:
         shutil.rmtree(voter.data_directory)
         shutil.copytree("restored", voter.data_directory)

@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qs, unquote, urlsplit
 
-from harness import IS_CONTROL, QUORLOG, Cluster, allocate_ip, create_archive_flags, expect, run_command, stop_members
+from harness import IS_CONTROL, Cluster, allocate_ip, create_archive_flags, expect, run_restore, stop_members
 from lib_design import list_objects
 
 OUTAGE_SECONDS = 6
@@ -62,7 +62,7 @@ def check_restore_retries_brief_error(error_status, error_code):
 
     os.environ |= {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"}
     endpoint = start_mock_bucket(is_unavailable, error_status, error_code)
-    result = run_command(QUORLOG, "restore", "--json", "--archive", f"s3://archive?endpoint={endpoint}", "--data-dir", "restored")
+    result = run_restore("--json", "--archive", f"s3://archive?endpoint={endpoint}", "--data-dir", "restored")
     expect(result.returncode == 0 and json.loads(result.stdout)["end_offset"] == 40,
            f"the archive has 40 intact events, and restore exited with {result.returncode}: {result.stdout}{result.stderr}")
     return "restore retried, and has every event"

@@ -27,7 +27,7 @@ def check_verify_accepts_directory(voter_flags, rate, is_idle=False):
         require(voter.process.returncode == 0, f"{voter.name} exited with {voter.process.returncode}")
         require(run_command(voter.executable, "verify", voter.data_directory).returncode == 0, "verify of v0.2.0 reports damage")
         result = run_command(QUORLOG, "verify", "--json", voter.data_directory)
-        expect(result.returncode == 0, f"verify exits {result.returncode} for the intact directory of {voter.name}: {json.loads(result.stdout)['damage']}")
+        expect(result.returncode == 3 and not json.loads(result.stdout)["damage"], f"verify exits {result.returncode} for the intact directory of {voter.name}: {json.loads(result.stdout)['damage']}")
         voter.start_process()
         wait_until(voter.is_ready, f"{voter.name} to be ready")
-    return "verify accepts each directory"
+    return "verify finds no damage, and claims no completeness"

@@ -5,7 +5,7 @@ import shutil
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_command, stop_members
+from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_command, run_restore, stop_members
 
 PREVIOUS_RELEASE = "698a258"
 
@@ -29,9 +29,9 @@ def check_missing_last_segment_is_reported(keeps_index_files):
             path.unlink()
 
     verification = run_command(QUORLOG, "verify", "source")
-    restore = run_command(QUORLOG, "restore", "--json", "--source", "source", "--data-dir", "restored")
+    restore = run_restore("--json", "--source", "source", "--data-dir", "restored", accepts_unproven=False)
     end_offset = json.loads(restore.stdout)["end_offset"] if restore.returncode == 0 else None
     expect(verification.returncode != 0 and restore.returncode != 0,
            f"verify exited with {verification.returncode} ({verification.stdout!r}), and restore with {restore.returncode} and end_offset {end_offset}; "
            f"{event_count} events were acknowledged; sparse index files: {[path.name for path in Path('source/log/sparse-index').glob('*')]}")
-    return "verify and restore reported the missing segment"
+    return "verify and restore did not take the copy for complete"

@@ -4,7 +4,7 @@ Expected: the other four name that voter, all five advise copying again, and the
 import shutil
 import signal
 
-from harness import QUORLOG, Cluster, are_ready, expect, list_warnings, poll_until, run_case, run_required, start_members, stop_members
+from harness import Cluster, are_ready, expect, list_warnings, poll_until, require_restore, run_case, run_required, start_members, stop_members
 
 
 def copy_restored_directory(voter):
@@ -21,7 +21,7 @@ def check_warning_names_remedy():
     cluster = Cluster().start_until_ready()
     cluster.voters[0].append_events("event", 10)
     stop_members(cluster.voters, signal.SIGTERM)
-    run_required(QUORLOG, "restore", "--source", cluster.voters[0].data_directory, "--data-dir", "restored")
+    require_restore("--source", cluster.voters[0].data_directory, "--data-dir", "restored")
     for voter in cluster.voters:
         copy_restored_directory(voter)
     *intact_voters, incomplete = cluster.voters

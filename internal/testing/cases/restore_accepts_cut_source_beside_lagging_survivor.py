@@ -8,7 +8,7 @@ import os
 import subprocess
 import time
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, require, run_case, run_restore, stop_members
 
 
 def check_cut_source_is_reported():
@@ -28,8 +28,8 @@ def check_cut_source_is_reported():
                    shell=True, stderr=subprocess.DEVNULL)
     require(os.path.isdir("source/log"), "the transfer ended before the log directory")
 
-    alone = run_command(QUORLOG, "restore", "--source", "source", "--data-dir", "restored-alone")
-    restore = run_command(QUORLOG, "restore", "--json", "--source", "source", "--source", lagging.data_directory, "--data-dir", "restored")
+    alone = run_restore("--source", "source", "--data-dir", "restored-alone")
+    restore = run_restore("--json", "--source", "source", "--source", lagging.data_directory, "--data-dir", "restored")
     end_offset = json.loads(restore.stdout)["end_offset"] if restore.returncode == 0 else None
     expect(end_offset in (None, 150), f"restore exited with 0, end_offset {end_offset}, output {restore.stdout!r} and standard error {restore.stderr!r}; "
            f"150 events were acknowledged. Without the lagging voter it exited with {alone.returncode}")

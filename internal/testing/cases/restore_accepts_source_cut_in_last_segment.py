@@ -8,7 +8,7 @@ import os
 import subprocess
 import time
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, stop_members
+from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, run_restore, stop_members
 
 
 def check_cut_source_is_reported():
@@ -25,7 +25,7 @@ def check_cut_source_is_reported():
     subprocess.run(f"tar --sort=name -C {leader.data_directory} -c . | {transfer_filter} | tar -x -C source", shell=True, stderr=subprocess.DEVNULL)
 
     verification = run_command(QUORLOG, "verify", "source")
-    restore = run_command(QUORLOG, "restore", "--json", "--source", "source", "--archive", "archive", "--data-dir", "restored")
+    restore = run_restore("--json", "--source", "source", "--archive", "archive", "--data-dir", "restored")
     end_offset = json.loads(restore.stdout)["end_offset"] if restore.returncode == 0 else None
     expect(end_offset in (None, 150), f"restore exited with 0, end_offset {end_offset} and standard error {restore.stderr!r}; 150 events were acknowledged. "
            f"The copy has {sorted(os.listdir('source'))}, and verify exited with {verification.returncode}")

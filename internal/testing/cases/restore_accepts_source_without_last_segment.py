@@ -9,7 +9,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, stop_members
+from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, run_restore, stop_members
 
 EVENT_COUNT = 150
 
@@ -26,9 +26,9 @@ def check_missing_last_segment_is_reported():
     segments[-2 if IS_CONTROL else -1].unlink()
 
     verification = run_command(QUORLOG, "verify", "source")
-    restore = run_command(QUORLOG, "restore", "--json", "--source", "source", "--data-dir", "restored")
+    restore = run_restore("--json", "--source", "source", "--data-dir", "restored")
     end_offset = json.loads(restore.stdout)["end_offset"] if restore.returncode == 0 else None
-    expect(verification.returncode != 0 and restore.returncode != 0,
+    expect(verification.returncode == 1 and restore.returncode != 0,
            f"verify exited with {verification.returncode}, and restore with {restore.returncode} and end_offset {end_offset}; {EVENT_COUNT} events were acknowledged")
     return "verify and restore reported the missing segment"
 

@@ -9,7 +9,7 @@ import shutil
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, stop_members
+from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, run_restore, stop_members
 
 
 def check_missing_last_segment_is_reported():
@@ -33,7 +33,7 @@ def check_missing_last_segment_is_reported():
             path.unlink()
 
     verification = run_command(QUORLOG, "verify", "source")
-    restore = run_command(QUORLOG, "restore", "--json", "--source", "source", "--archive", "archive", "--data-dir", "restored")
+    restore = run_restore("--json", "--source", "source", "--archive", "archive", "--data-dir", "restored")
     end_offset = json.loads(restore.stdout)["end_offset"] if restore.returncode == 0 else None
     expect(end_offset in (None, event_count), f"restore exited with 0, end_offset {end_offset} and standard error {restore.stderr!r}; {event_count} events were acknowledged. "
            f"The copy has {sorted(os.listdir('source'))}, and verify exited with {verification.returncode}: {verification.stdout}")

@@ -7,7 +7,7 @@ events as lost and give their offsets to new events. CONTROL=1 leaves the archiv
 import shutil
 import signal
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, require, run_case, run_command, run_required, stop_members
+from harness import IS_CONTROL, Cluster, create_archive_flags, require, run_case, run_required, run_restore, stop_members
 
 
 def check_archived_events_are_restored():
@@ -21,15 +21,15 @@ def check_archived_events_are_restored():
     cluster.wait_until_archived(60)
     stop_members(others)
 
-    command = [QUORLOG, "restore", "--source", survivor.data_directory, "--archive", "archive", "--data-dir", "restored"]
+    flags = ["--source", survivor.data_directory, "--archive", "archive", "--data-dir", "restored"]
     if not IS_CONTROL:
         run_required("mount", "-t", "tmpfs", "tmpfs", "archive")  # Shows an empty mount point.
-    result = run_command(*command)
+    result = run_restore(*flags)
     if not IS_CONTROL:
         run_required("umount", "archive")
     if result.returncode or result.stderr or "warning" in result.stdout.lower():
         shutil.rmtree("restored", ignore_errors=True)
-        result = run_command(*command)
+        result = run_restore(*flags)
         require(result.returncode == 0, f"restore failed with the archive mounted: {result.stderr}")
     for voter in cluster.voters:
         shutil.rmtree(voter.data_directory)

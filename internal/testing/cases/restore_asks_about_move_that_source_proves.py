@@ -4,9 +4,8 @@ addresses with host names. The cluster takes more events, and is restored from t
 Expected: restore has every event. CONTROL=1 restarts with unchanged flags."""
 import json
 import signal
-from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, NameServer, allocate_ip, create_archive_flags, expect, run_case, run_command, run_required, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, NameServer, allocate_ip, create_archive_flags, expect, run_case, run_restore, stop_members, wait_until
 
 
 def check_restore_accepts_move():
@@ -34,11 +33,10 @@ def check_restore_accepts_move():
         wait_until(voter.is_ready, f"{voter.name} to be ready")
         voter.append_events(voter.name, 10)
     cluster.wait_until_archived(70)
-    wait_until(lambda: IS_CONTROL or all("example.test" in path.read_text() for path in Path("archive").glob("*/voters/voter-?")), "the host names to be registered")
     stop_members(voters, signal.SIGTERM)
-    result = run_command(QUORLOG, "restore", "--json", "--archive", "archive", "--source", "kept", "--data-dir", "restored")
+    result = run_restore("--json", "--archive", "archive", "--source", "kept", "--data-dir", "restored")
     expect(result.returncode == 0 and json.loads(result.stdout)["end_offset"] == 70,
-           f"the voters moved at offset 10, and restore exited with {result.returncode}: {result.stderr} moves: {[path.name for path in Path('archive').glob('*/moves/*')]}")
+           f"the voters moved at offset 10, and restore exited with {result.returncode}: {result.stderr}")
     return "restore returned every event"
 
 

@@ -7,7 +7,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, run_case, run_command, run_required, stop_members
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, require_restore, run_case, run_restore, stop_members
 
 
 def check_two_ancestors_fill_gap():
@@ -16,7 +16,7 @@ def check_two_ancestors_fill_gap():
         for voter in cluster.voters if cluster_ids else []:
             shutil.rmtree(voter.data_directory, ignore_errors=True)
             voter.replace_runtime_directory()
-            run_required(QUORLOG, "restore", "--archive", "archive", "--cluster-id", cluster_ids[-1], "--data-dir", voter.data_directory)
+            require_restore("--archive", "archive", "--cluster-id", cluster_ids[-1], "--data-dir", voter.data_directory)
         cluster.start_until_ready()
         for index in range(2 * generation, 2 * generation + 2):
             cluster.voters[0].append_events(f"events-{index}", 10)
@@ -26,7 +26,7 @@ def check_two_ancestors_fill_gap():
         cluster.voters[0].data_directory.rename(f"kept-{generation}")
     for cluster_id, index in [(cluster_ids[0], -1), (cluster_ids[1], 0)][IS_CONTROL:]:
         sorted(Path("archive", cluster_id, "objects").glob("*/*"))[index].unlink()
-    result = run_command(QUORLOG, "restore", "--json", "--source", "kept-0", "--source", "kept-1", "--archive", "archive", "--cluster-id", cluster_ids[2], "--data-dir", "restored")
+    result = run_restore("--json", "--source", "kept-0", "--source", "kept-1", "--archive", "archive", "--cluster-id", cluster_ids[2], "--data-dir", "restored")
     expect(result.returncode == 0 and json.loads(result.stdout)["end_offset"] == 60, f"restore exited with {result.returncode}: {result.stdout}{result.stderr}")
     return "all 60 events were restored"
 

@@ -10,7 +10,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, stop_members
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, require, run_case, run_restore, stop_members
 
 
 def check_cut_source_is_reported():
@@ -33,7 +33,7 @@ def check_cut_source_is_reported():
     os.truncate(max(Path("source/log").glob("*.seg")), 150_000)
 
     backup_flags = [] if IS_CONTROL else ["--source", "backup"]
-    restore = run_command(QUORLOG, "restore", "--json", "--source", "source", *backup_flags, "--archive", "archive", "--data-dir", "restored")
+    restore = run_restore("--json", "--source", "source", *backup_flags, "--archive", "archive", "--data-dir", "restored")
     end_offset = json.loads(restore.stdout)["end_offset"] if restore.returncode == 0 else None
     summary = f"restore exited with {restore.returncode}, end_offset {end_offset} and standard error {restore.stderr!r}; {event_count} events were acknowledged"
     expect(end_offset == event_count or "is an incomplete copy" in restore.stderr, summary)

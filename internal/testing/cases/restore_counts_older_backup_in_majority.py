@@ -9,7 +9,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, run_case, run_command, stop_members
+from harness import IS_CONTROL, Cluster, expect, run_case, run_restore, stop_members
 
 
 def check_cut_source_is_reported():
@@ -30,7 +30,7 @@ def check_cut_source_is_reported():
     os.truncate(max(Path("source/log").glob("*.seg")), 300_000)
 
     sources = ["source", *(voter.data_directory for voter in lagging), *([] if IS_CONTROL else [f"backup-{leader.name}"])]
-    restore = run_command(QUORLOG, "restore", "--json", *(flag for source in sources for flag in ("--source", source)), "--data-dir", "restored")
+    restore = run_restore("--json", *(flag for source in sources for flag in ("--source", source)), "--data-dir", "restored")
     end_offset = json.loads(restore.stdout)["end_offset"] if restore.returncode == 0 else None
     summary = f"restore exited with {restore.returncode}, end_offset {end_offset} and standard error {restore.stderr!r}; 150 events were acknowledged"
     expect(end_offset == 150 or "is an incomplete copy" in restore.stderr, summary)

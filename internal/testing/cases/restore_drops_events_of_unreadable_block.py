@@ -8,7 +8,7 @@ import mmap
 import shutil
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, require, run_case, run_command, run_required, stop_members
+from harness import IS_CONTROL, QUORLOG, Cluster, expect, require, run_case, run_command, run_required, run_restore, stop_members
 
 BLOCK_BYTES = 4096
 
@@ -47,9 +47,9 @@ def check_read_error_is_reported():
     require(IS_CONTROL or "Input/output error" in run_command("cp", Path("disk/source/log", segment_path.name), "/dev/null").stderr, "the segment is readable")
 
     verification = run_command(QUORLOG, "verify", "disk/source")
-    restore = run_command(QUORLOG, "restore", "--json", "--source", "disk/source", "--data-dir", "restored")
+    restore = run_restore("--json", "--source", "disk/source", "--data-dir", "restored")
     end_offset = json.loads(restore.stdout)["end_offset"] if restore.returncode == 0 else None
-    expect(end_offset in (None, len(acknowledged)) and (IS_CONTROL or verification.returncode != 0),
+    expect(end_offset in (None, len(acknowledged)) and (IS_CONTROL or verification.returncode == 1),
            f"verify exited with {verification.returncode}, and restore with {restore.returncode} and end_offset {end_offset}; "
            f"{len(acknowledged)} events were acknowledged, and the standard error of restore is {restore.stderr!r}")
     return f"restore exited with {restore.returncode} and end_offset {end_offset}"

@@ -6,7 +6,7 @@ import os
 import signal
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, poll_until, require, run_case, run_command, run_required, stop_members
+from harness import IS_CONTROL, Cluster, expect, poll_until, require, run_case, run_required, run_restore, stop_members
 from lib_design import append_random_events, evict_cached_pages, flip_bit_on_device, mount_archive
 
 
@@ -29,11 +29,11 @@ def check_restore_reports_unreadable_end():
     evict_cached_pages(segment)
 
     complete = f"ends at offset {len(acknowledged)}"
-    alone = run_command(QUORLOG, "restore", "--source", "archive/voter", "--data-dir", "alone")
+    alone = run_restore("--source", "archive/voter", "--data-dir", "alone")
     output = alone.stdout + alone.stderr
     expect(complete in output if alone.returncode == 0 else "archive/voter" in output and "--end-offset 5" in output,
            f"{len(acknowledged)} events were acknowledged, and restore exited with {alone.returncode}: {output}")
-    both = run_command(QUORLOG, "restore", "--source", "archive/voter", "--source", leader.data_directory, "--data-dir", "both")
+    both = run_restore("--source", "archive/voter", "--source", leader.data_directory, "--data-dir", "both")
     expect(both.returncode == 0 and complete in both.stdout + both.stderr, f"with an intact copy, restore exited with {both.returncode}: {both.stderr}")
     return "restore dropped no event silently"
 

@@ -4,9 +4,8 @@ All members stop. The operator runs `quorlog restore` with the archive and with 
 Expected: restore "fills damage or a removed prefix in one copy from the others", and ends at the last acknowledged event.
 CONTROL=1 mounts with nodatasum, so that the same read returns the changed bit instead of EIO. It needs root and mkfs.btrfs."""
 import signal
-from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, get_last_line, run_case, start_process, stop_members
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, get_last_line, run_case, run_restore, stop_members
 from lib_design import archive_first_events, evict_cached_pages, flip_bit_on_device, list_objects, mount_archive
 
 
@@ -20,8 +19,8 @@ def check_restore_fills_unreadable_object():
     flip_bit_on_device(list_objects()[0])
     evict_cached_pages(list_objects()[0])
 
-    restore = start_process("restore.log", QUORLOG, "restore", "--source", cluster.voters[0].data_directory, "--archive", "archive", "--data-dir", "restored")
-    exit_code, output = restore.wait(240), Path("restore.log").read_text()
+    restore = run_restore("--source", cluster.voters[0].data_directory, "--archive", "archive", "--data-dir", "restored", timeout_seconds=120)
+    exit_code, output = restore.returncode, restore.stdout + restore.stderr
     expect(exit_code == 0 and f"ends at offset {len(acknowledged)}" in output, f"restore exited with {exit_code}: {get_last_line(output)}")
     return f"restore kept all {len(acknowledged)} events"
 

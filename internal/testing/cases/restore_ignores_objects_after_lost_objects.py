@@ -6,7 +6,7 @@ CONTROL=1 deletes only the 10 oldest objects."""
 import json
 import signal
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, run_case, run_command, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, run_case, run_restore, stop_members, wait_until
 from lib_design import list_objects
 
 
@@ -29,7 +29,7 @@ def check_restore_uses_intact_objects():
     for object_path in list_objects()[:10 if IS_CONTROL else 20]:
         object_path.unlink()
 
-    restore = run_command(QUORLOG, "restore", "--json", "--source", outdated.data_directory, "--archive", "archive", "--data-dir", "restored")
+    restore = run_restore("--json", "--source", outdated.data_directory, "--archive", "archive", "--data-dir", "restored")
     expect(restore.returncode == 0 and json.loads(restore.stdout)["end_offset"] == 50,
            f"the copies together have all 50 events, and restore exited with {restore.returncode}: {restore.stdout} {restore.stderr}")
     return "restore kept all 50 events"

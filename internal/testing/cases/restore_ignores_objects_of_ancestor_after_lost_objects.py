@@ -6,7 +6,7 @@ import json
 import re
 import signal
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, stop_members
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, require, run_case, run_restore, stop_members
 from lib_design import list_objects
 
 
@@ -31,11 +31,11 @@ def check_intact_objects_are_restored():
         if 16 <= get_object_number(path) <= 32:
             path.unlink()
 
-    command = [QUORLOG, "restore", "--json", "--archive", "archive", "--cluster-id", cluster_id, "--data-dir", "restored"]
-    first = run_command(*command)
+    flags = ["--json", "--archive", "archive", "--cluster-id", cluster_id, "--data-dir", "restored"]
+    first = run_restore(*flags)
     require(match := re.search(r"--end-offset (\d+)", first.stderr), f"restore names no --end-offset: {first.stderr}")
     expect(int(match[1]) == end_offsets[15], f"the intact objects 1 to 15 end at offset {end_offsets[15]}, and restore printed: {first.stderr}")
-    result = run_command(*command, "--end-offset", match[1])
+    result = run_restore(*flags, "--end-offset", match[1])
     expect(result.returncode == 0 and json.loads(result.stdout)["end_offset"] == end_offsets[15], f"restore printed {result.stdout}{result.stderr}")
     return "the intact objects before the gap were restored"
 

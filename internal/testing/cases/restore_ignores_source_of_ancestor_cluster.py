@@ -7,7 +7,7 @@ import json
 import re
 import signal
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, stop_members
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, require, run_case, run_restore, stop_members
 from lib_design import list_objects
 from lib_known import restore_voters
 
@@ -27,11 +27,11 @@ def check_ancestor_fills_gap():
     if not IS_CONTROL:
         lost_object.unlink()
 
-    command = [QUORLOG, "restore", "--json", "--source", "old/voter-1", "--archive", "archive", "--cluster-id", cluster_id, "--data-dir", "second"]
-    first = result = run_command(*command)
+    flags = ["--json", "--source", "old/voter-1", "--archive", "archive", "--cluster-id", cluster_id, "--data-dir", "second"]
+    first = result = run_restore(*flags)
     if first.returncode:
         require(match := re.search(r"--end-offset (\d+)", first.stderr), f"restore names no --end-offset: {first.stderr}")
-        result = run_command(*command, "--end-offset", match[1])
+        result = run_restore(*flags, "--end-offset", match[1])
     require(result.returncode == 0, f"restore failed: {result.stderr}")
     end_offset = json.loads(result.stdout)["end_offset"]
     expect(end_offset == 80, f"the restored log ends at offset {end_offset}, expected 80; the first attempt printed: {first.stderr}")

@@ -1,10 +1,9 @@
 #!/usr/bin/env -S python3 -B
 """Steps: cluster A is restored as cluster B, which uploads four objects. The newest object of B cannot be opened (EACCES). The operator restores A.
 Expected: the restore of A, whose objects are all readable, succeeds, and names that object. CONTROL=1 leaves the object readable."""
-import subprocess
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, stop_members
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, require, run_case, run_restore, stop_members
 
 
 def check_restore_succeeds():
@@ -23,8 +22,8 @@ def check_restore_succeeds():
     stop_members(cluster.voters)
     if not IS_CONTROL:
         sorted(Path("archive", second_id, "objects").glob("*/*"))[-1].chmod(0)
-    result = subprocess.run(["setpriv", "--bounding-set=-dac_override,-dac_read_search", QUORLOG, "restore", "--archive", "archive",
-                             "--cluster-id", first_id, "--end-offset", "5", "--data-dir", "restored"], capture_output=True, text=True, timeout=60)
+    result = run_restore("--archive", "archive", "--cluster-id", first_id, "--end-offset", "5", "--data-dir", "restored",
+                         prefix=["setpriv", "--bounding-set=-dac_override,-dac_read_search"])
     expect(result.returncode == 0, f"restore exits {result.returncode}: {result.stderr}")
     expect(IS_CONTROL or f"{second_id}/objects/" in result.stdout, f"restore does not name the object: {result.stdout}")
     return "the restore succeeded"

@@ -7,7 +7,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, require, run_case, run_required, start_process, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, expect, require, require_restore, run_case, run_required, start_process, stop_members, wait_until
 from lib_kafka import KafkaProxy, copy_events, create_cluster, run_cli
 
 
@@ -30,7 +30,7 @@ def check_second_copy():
     copy_events(cluster, standby)
 
     stop_members([member for member in cluster.members if member is not survivor])
-    run_required(QUORLOG, "restore", "--source", survivor.data_directory, "--data-dir", "restored")
+    require_restore("--source", survivor.data_directory, "--data-dir", "restored")
     for voter in cluster.voters:
         shutil.rmtree(voter.data_directory)
         shutil.copytree("restored", voter.data_directory)

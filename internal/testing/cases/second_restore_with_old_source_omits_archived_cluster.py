@@ -7,12 +7,12 @@ CONTROL=1 omits --source."""
 import shutil
 import signal
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, run_required, stop_members
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, require, run_case, run_required, run_restore, stop_members
 
 
 def restore_directory(*flags):
     shutil.rmtree("restored", ignore_errors=True)
-    return run_command(QUORLOG, "restore", "--archive", "archive", "--data-dir", "restored", *flags)
+    return run_restore("--archive", "archive", "--data-dir", "restored", *flags)
 
 
 def start_restored_cluster(cluster):

@@ -1,13 +1,14 @@
 #!/usr/bin/env -S python3 -B
 """Steps: a cluster acknowledges 20 events and is killed. A copy of the leader's directory has zeros from the second half of its last segment's records on,
 as a preallocating copy tool leaves if it is interrupted.
-Expected (docs/cli.md: "a log that has lost its end" is damage): `verify` exits 1. CONTROL=1 stops the cluster with SIGTERM."""
+Expected: `verify` exits 1 for such a backup, and 1 or 3 for such a plain copy. `restore` needs --accept-loss for both.
+CONTROL=1 stops the cluster with SIGTERM."""
 import os
 import shutil
 import signal
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, run_case, run_command, stop_members
+from harness import IS_CONTROL, QUORLOG, Cluster, expect, run_case, run_command, run_required, run_restore, stop_members
 
 
 def check_verify_reports_zero_filled_tail():
@@ -18,13 +19,16 @@ def check_verify_reports_zero_filled_tail():
         for number, payload in enumerate(payloads):
             leader.append_events(f"event-{attempt}-{number}", 1, payload)
         stop_members(cluster.voters, signal.SIGTERM if IS_CONTROL else signal.SIGKILL)
-        shutil.rmtree("source", ignore_errors=True)
-        shutil.copytree(leader.data_directory, "source")
-        with max(Path("source/log").glob("*.seg")).open("r+b") as segment:
-            segment.seek(segment.read().index(payloads[10][:32]))
-            segment.write(bytes(1 << 20))
-        result = run_command(QUORLOG, "verify", "source")
-        expect(result.returncode == 1, f"the copy lacks 10 acknowledged events; verify exited with {result.returncode}: {result.stdout}")
+        shutil.copytree(leader.data_directory, f"copy-{attempt}")
+        run_required(QUORLOG, "backup", leader.data_directory, "--output", f"backup-{attempt}")
+        for source, expected_codes in ((f"copy-{attempt}", (1, 3)), (f"backup-{attempt}", (1,))):
+            with max(Path(source, "log").glob("*.seg")).open("r+b") as segment:
+                segment.seek(segment.read().index(payloads[10][:32]))
+                segment.write(bytes(1 << 20))
+            result, restore = run_command(QUORLOG, "verify", source), run_restore("--source", source, "--data-dir", "restored", accepts_unproven=False)
+            expect(result.returncode in expected_codes and restore.returncode == 2,
+                   f"{source} lacks 10 acknowledged events; restore exited with {restore.returncode}, and verify with {result.returncode}: {result.stdout}")
+            shutil.rmtree(source)
     return "verify reported each incomplete copy"
 
 

@@ -7,15 +7,15 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import (IS_CONTROL, QUORLOG, Cluster, are_ready, create_archive_flags, expect, list_states, list_warnings, poll_until, run_case,
-                     run_command, run_required, start_members, stop_members)
+from harness import (IS_CONTROL, QUORLOG, Cluster, are_ready, create_archive_flags, expect, list_states, list_warnings, poll_until,
+                     require_restore, run_case, run_command, start_members, stop_members)
 
 
 def check_damaged_state_is_reported_or_rebuilt():
     cluster = Cluster(voter_flags=create_archive_flags()).start_until_ready()
     acknowledged = cluster.find_leader().append_events("event", 20)
     stop_members(cluster.voters, signal.SIGTERM)
-    run_required(QUORLOG, "restore", "--archive", "archive", "--data-dir", "restored")
+    require_restore("--archive", "archive", "--data-dir", "restored")
     if not IS_CONTROL:
         contents = bytearray(Path("restored/logstate").read_bytes())
         contents[len(contents) // 2] ^= 1

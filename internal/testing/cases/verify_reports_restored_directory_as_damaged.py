@@ -5,7 +5,7 @@ Expected (docs/cli.md, verify): the intact directory is reported as intact, with
 CONTROL=1 restores from the archive too, so the directory does not start at offset 0."""
 import signal
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, run_case, run_command, run_required, stop_members
+from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require_restore, run_case, run_command, stop_members
 
 
 def check_restored_directory_is_intact():
@@ -13,7 +13,7 @@ def check_restored_directory_is_intact():
     cluster.voters[0].append_events("event", 10)
     stop_members(cluster.members, signal.SIGTERM)
     archive_flags = ["--archive", "archive"] if IS_CONTROL else []
-    run_required(QUORLOG, "restore", "--source", cluster.voters[0].data_directory, "--data-dir", "restored", *archive_flags)
+    require_restore("--source", cluster.voters[0].data_directory, "--data-dir", "restored", *archive_flags)
     result = run_command(QUORLOG, "verify", "restored")
     expect(result.returncode == 0, f"verify exited with {result.returncode}: {result.stdout} {result.stderr}")
     return "verify reports the restored directory as intact"

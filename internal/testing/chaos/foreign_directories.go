@@ -61,10 +61,16 @@ func buildForeignDirectories(r *run) error {
 	otherArchive := archive.Options{
 		Config: objectstore.Config{Location: r.getArchivePath()}, WindowBytes: smallWindowBytes, Interval: time.Second,
 	}
+	var otherID string
+	recordID := func(_ context.Context, cluster *localcluster.Cluster) error {
+		otherID = cluster.GetClusterID()
+		return nil
+	}
 	return composeSteps(
-		runSourceCluster(sourceOther, otherArchive, appendNumberedEvents(foreignIDPrefix, foreignEventCount), waitUntilArchived(foreignEventCount)),
+		runSourceCluster(sourceOther, otherArchive, recordID, appendNumberedEvents(foreignIDPrefix, foreignEventCount), waitUntilArchived(foreignEventCount)),
 		func(r *run) error {
-			return r.runQuorlog(nil, "restore", "--archive", otherArchive.Location, "--data-dir", r.getSourceDirectory(sourceRestored, ""))
+			return r.runQuorlog(nil, "restore", "--archive", otherArchive.Location, "--data-dir", r.getSourceDirectory(sourceRestored, ""),
+				"--cluster-id", otherID, "--end-offset", fmt.Sprint(foreignEventCount), "--rehearsal")
 		},
 		runSourceCluster(sourceFork, archive.Options{}, appendNumberedEvents("common-", commonEventCount)),
 		func(r *run) error {

@@ -7,23 +7,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-func TestRestoreAsksAboutTheEventsOfACopyWithTheSameArchive(t *testing.T) {
-	t.Parallel()
-	store := newArchiveDirectory(t)
-	ownConfig, otherConfig := planArchiveCluster(t, store), planArchiveCluster(t, store)
-	own := startPlannedCluster(t, ownConfig)
-	own.waitForStatus(hasArchived(own.appendFiller(2)))
-	requireNoError(t, own.Stop())
-	copyDataDirectories(t, ownConfig, otherConfig)
-	other := startPlannedCluster(t, otherConfig)
-	other.waitForStatus(hasArchived(other.appendFiller(3)))
-	requireNoError(t, other.Stop())
-
-	own.loseAllDisks()
-	startRestore(t, ownConfig).waitForExit(1, "pass --end-offset 2")
-	startRestore(t, ownConfig, "--end-offset", "2").waitForExit(0, "The log ends at offset 2,")
-}
-
 // The copy has removed its batch at the others' commit position, and only its own archive has it.
 func TestVoterOfACopyIsRefusedAlthoughItCannotReadItsArchivedBatches(t *testing.T) {
 	t.Parallel()

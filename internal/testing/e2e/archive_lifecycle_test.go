@@ -37,9 +37,8 @@ func TestEmptyVotersReplaceAnArchivedClusterOnlyOnRequest(t *testing.T) {
 			config.VoterCount = voterCount
 			cluster := startPlannedCluster(t, config)
 			oldID := cluster.waitForStatus(hasArchived(cluster.appendFiller(1))).ClusterID
-			// Voters with other names may share the archive.
 			otherConfig := planArchiveCluster(t, store)
-			otherConfig.NamePrefix = "other-"
+			otherConfig.NamePrefix, otherConfig.CreationFlags = "other-", []string{"--share-archive"}
 			other := startPlannedCluster(t, otherConfig)
 			requireStatusCode(t, postEvent(t, other.GetMember("other-voter-1"), "other"), http.StatusCreated)
 			other.waitForStatus(hasArchived(1))
@@ -82,7 +81,7 @@ func TestOnlyTheShutdownOfTheWholeClusterUploadsTheRestOfTheLog(t *testing.T) {
 		cluster.waitUntilReady()
 		endOffset := cluster.appendFiller(1)
 		requireNoError(t, cluster.Terminate(cluster.listVoterNames()...))
-		startProcess(t, []string{"quorlog", "restore", "--archive", config.Archive.Location, "--data-dir", t.TempDir()}).
+		startPlannedRestore(t, "--archive", config.Archive.Location, "--data-dir", t.TempDir()).
 			waitForExit(0, fmt.Sprintf("The archive ends at offset %d,", endOffset))
 		requireNoError(t, cluster.Restart(cluster.listVoterNames()...))
 	}

@@ -27,20 +27,22 @@ func checkFixture(t *testing.T, path string) {
 	t.Run("data directories", func(t *testing.T) {
 		fixture := extractFixture(t, path)
 		for _, name := range []string{"voter-1", "voter-2", "voter-3", "follower-1"} {
-			startProcess(t, []string{"quorlog", "verify", filepath.Join(fixture.config.Directory, "data", name)}).waitForExit(0, "intact")
+			// An extracted directory is a copy, whose completeness nothing proves.
+			exitCode := map[bool]int{true: 3}[name != "follower-1"]
+			startProcess(t, []string{"quorlog", "verify", filepath.Join(fixture.config.Directory, "data", name)}).waitForExit(exitCode, "intact")
 		}
 		fixture.requireStoredData(clusterOutputs)
 	})
 	t.Run("restore from data directories", func(t *testing.T) {
 		fixture, survivors := extractFixture(t, path), filepath.Join(t.TempDir(), "survivors")
 		requireNoError(t, os.Rename(filepath.Join(fixture.config.Directory, "data"), survivors))
-		startRestore(t, fixture.config, "--source", filepath.Join(survivors, "voter-1"), "--source", filepath.Join(survivors, "voter-3")).waitForExit(0, "The log ends at offset")
+		startRestore(t, fixture.config, "--accept-loss", "--source", filepath.Join(survivors, "voter-1"), "--source", filepath.Join(survivors, "voter-3")).waitForExit(0, "The log ends at offset")
 		fixture.requireStoredData(clusterOutputs)
 	})
 	t.Run("archive", func(t *testing.T) {
 		fixture := extractFixture(t, path)
 		requireNoError(t, os.RemoveAll(filepath.Join(fixture.config.Directory, "data")))
-		startRestore(t, fixture.config).waitForExit(0, "The archive ends at offset")
+		startRestore(t, fixture.config, "--accept-loss").waitForExit(0, "The archive ends at offset")
 		fixture.requireStoredData(archiveOutputs)
 	})
 }

@@ -33,7 +33,7 @@ func TestReadersOfALaterClusterCannotContinueAfterAnOlderOneIsRestored(t *testin
 	secondID := cluster.waitForStatus(hasArchived(cluster.appendFiller(1))).ClusterID
 	cluster.loseAllDisks()
 
-	startRestore(t, config, flags...).waitForExit(1, "--cluster-id "+secondID)
+	startRestore(t, config, flags...).waitForExit(2, secondID)
 	startRestore(t, config, append(flags, "--cluster-id", firstID)...).waitForExit(0, "The log ends at offset 6")
 	// A reader of the second cluster stopped at offset 5, and has not seen first-4.
 	read := []string{"quorlog", "read", "--servers", startPlannedCluster(t, config).GetMember("follower-1").Address, "--from", "5"}

@@ -60,7 +60,7 @@ func TestRestoreKeepsWhatASurvivorHoldsBeyondTheArchive(t *testing.T) {
 	requireNoError(t, errors.Join(cluster.Kill("voter-1", "voter-2"), os.Rename(store.Location+".unmounted", store.Location)))
 
 	survivor := cluster.GetMember("voter-1").DataDirectory
-	startProcess(t, []string{"quorlog", "restore", "--source", survivor, "--data-dir", t.TempDir()}).waitForExit(1, "add a copy with --source or --archive")
+	startPlannedRestore(t, "--source", survivor, "--data-dir", t.TempDir()).waitForExit(2, "add a copy with --source or --archive")
 	cluster = cluster.restoreFromSurvivors(planArchiveCluster(t, store), fmt.Sprintf("The log ends at offset %d,", endOffset), "voter-1")
 	cluster.archiveEvent("after-restore")
 	cluster.waitForStatus(hasRemoved(endOffset))
@@ -83,7 +83,7 @@ func TestLogThatIsRestoredWithoutItsArchiveStartsANewOne(t *testing.T) {
 	requireNoError(t, cluster.Stop())
 	config.Archive = newArchive
 	startPlannedCluster(t, config).waitForStatus(hasArchived(endOffset))
-	startProcess(t, []string{"quorlog", "restore", "--archive", newArchive.Location, "--data-dir", t.TempDir()}).waitForExit(0, "The archive ends at offset 4,")
+	startPlannedRestore(t, "--archive", newArchive.Location, "--data-dir", t.TempDir()).waitForExit(0, "The archive ends at offset 4,")
 }
 
 func TestLaggingVoterKeepsEventsThatTheArchiveHasLost(t *testing.T) {
@@ -104,7 +104,7 @@ func TestLaggingVoterKeepsEventsThatTheArchiveHasLost(t *testing.T) {
 	}, "voter-3")
 	survivor := cluster.GetMember("voter-3").DataDirectory
 	requireNoError(t, errors.Join(cluster.Kill("voter-3"), os.Rename(store.Location+".unmounted", store.Location)))
-	startProcess(t, []string{"quorlog", "restore", "--source", survivor, "--archive", store.Location, "--data-dir", t.TempDir()}).
+	startPlannedRestore(t, "--source", survivor, "--archive", store.Location, "--data-dir", t.TempDir()).
 		waitForExit(0, fmt.Sprintf("The log ends at offset %d,", len(expected)))
 
 	requireNoError(t, cluster.Restart("voter-3"))

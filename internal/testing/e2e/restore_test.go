@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,11 +17,27 @@ import (
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
+// startPlannedRestore runs `quorlog restore` with flags, and then with the ones that its plan asks for, except --accept-loss.
+// It returns the first process if that offers no such flags.
+func startPlannedRestore(t *testing.T, flags ...string) *testProcess {
+	command := append([]string{"quorlog", "restore"}, flags...)
+	plan := startProcess(t, command)
+	<-plan.exited
+	output, err := os.ReadFile(plan.outputPath)
+	requireNoError(t, err)
+	_, advice, isPlan := strings.Cut(string(output), "repeat the command with:\n")
+	if !isPlan {
+		return plan
+	}
+	advice, _, _ = strings.Cut(advice, "\n")
+	return startProcess(t, append(command, strings.Fields(strings.NewReplacer("--supersede|", "", "--accept-loss", "").Replace(advice))...))
+}
+
 func startRestore(t *testing.T, config localcluster.Config, flags ...string) *testProcess {
-	return startProcess(t, slices.Concat([]string{
-		"quorlog", "restore", "--archive", config.Archive.Location, "--archive-credentials", config.Archive.CredentialsFile,
+	return startPlannedRestore(t, append([]string{
+		"--archive", config.Archive.Location, "--archive-credentials", config.Archive.CredentialsFile,
 		"--data-dir", config.Directory, "--dev-voters", fmt.Sprint(config.VoterCount),
-	}, flags))
+	}, flags...)...)
 }
 
 // loseAllDisks leaves the runtime directories, as on hosts that did not reboot.
@@ -50,7 +67,7 @@ func TestRestoredClusterKeepsItsHistoryAndCanBeRestoredAgain(t *testing.T) {
 		startRestore(t, config, "--cluster-id", status.ClusterID).waitForExit(1, "stop the member that uses it")
 		cluster.loseAllDisks()
 		if clusterIDs = append(clusterIDs, status.ClusterID); generation > 0 {
-			startRestore(t, config).waitForExit(1, "--cluster-id "+clusterIDs[0])
+			startRestore(t, config).waitForExit(2, "rehearsal of "+clusterIDs[0])
 		}
 		startRestore(t, config, "--cluster-id", status.ClusterID).waitForExit(0, fmt.Sprintf("The archive ends at offset %d,", len(expected)))
 		startRestore(t, config, "--cluster-id", status.ClusterID).waitForExit(1, "is not empty")
@@ -158,7 +175,7 @@ func TestRestoredVoterDoesNotTakeTheClusterIDOfTheOldLeader(t *testing.T) {
 	cluster := startPlannedCluster(t, config)
 	oldID := cluster.waitForStatus(hasArchived(cluster.appendFiller(4))).ClusterID
 	restored := filepath.Join(t.TempDir(), "restored")
-	startProcess(t, []string{"quorlog", "restore", "--archive", config.Archive.Location, "--data-dir", restored}).waitForExit(0, "")
+	startPlannedRestore(t, "--archive", config.Archive.Location, "--data-dir", restored).waitForExit(0, "")
 	leader, replicas := cluster.findLeader()
 	cluster.installCopies(restored, replicas[0])
 	cluster.waitForStatus(hasWarning("from which the running cluster did not start"), replicas[0])
@@ -176,7 +193,7 @@ func TestRestoredVotersJoinNeitherAnOldNorAnEmptyVoter(t *testing.T) {
 	cluster := startPlannedCluster(t, config)
 	oldID := cluster.waitForStatus(hasArchived(cluster.appendFiller(4))).ClusterID
 	restored := filepath.Join(t.TempDir(), "restored")
-	startProcess(t, []string{"quorlog", "restore", "--archive", config.Archive.Location, "--data-dir", restored, "--json"}).waitForExit(0, `"end_offset":4`)
+	startPlannedRestore(t, "--archive", config.Archive.Location, "--data-dir", restored, "--json").waitForExit(0, `"end_offset":4`)
 	cluster.installCopies(restored, "voter-1", "voter-2")
 	cluster.waitForStatus(hasWarning("start voter-3"), "voter-1", "voter-2")
 	time.Sleep(time.Second) // They must still wait after this much contact with the old voter.
@@ -201,7 +218,7 @@ func TestRestoreNamesADamagedObject(t *testing.T) {
 	cluster.loseAllDisks()
 	path := listObjectPaths(t, config.Archive.Config)[1]
 	requireNoError(t, os.Rename(path, path+".moved"))
-	startRestore(t, config).waitForExit(1, filepath.Base(path))
+	startRestore(t, config).waitForExit(2, filepath.Base(path))
 	requireNoError(t, os.Rename(path+".moved", path))
 	startRestore(t, config).waitForExit(0, "The archive ends at offset 12,")
 }

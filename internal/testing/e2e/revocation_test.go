@@ -128,7 +128,7 @@ func TestClusterRefusesTokensThatItDoesNotList(t *testing.T) {
 	cluster.runCommand("append", "archived")
 	cluster.waitForStatus(hasArchived(1))
 	restored := filepath.Join(t.TempDir(), "restored")
-	startProcess(t, []string{"quorlog", "restore", "--archive", config.Archive.Location, "--data-dir", restored}).waitForExit(0, "")
+	startPlannedRestore(t, "--archive", config.Archive.Location, "--data-dir", restored).waitForExit(0, "")
 	// The second token has the claims of the one from `quorlog init`, which needs no listing.
 	readTokenPath, adminTokenPath := cluster.createToken("read"), cluster.createToken("admin")
 	names := cluster.ListMembers().ListNames()

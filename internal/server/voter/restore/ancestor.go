@@ -20,7 +20,7 @@ func (s *selection) fillGap(ctx context.Context, merged *merger) (isFilled bool)
 		if !isFound {
 			continue
 		}
-		added := &source{name: directory.name, last: last, revocations: s.revocations}
+		added := &source{name: directory.name, label: directory.label, last: last, revocations: s.revocations}
 		added.readNext, added.stop = iter.Pull2(func(yield func(event.Batch, error) bool) {
 			for batch, err := range directory.survivor.ListBatches() {
 				if err == nil && batch.Index() > last.Index || (err != nil || batch.Index() >= firstIndex) && !yield(batch, err) {

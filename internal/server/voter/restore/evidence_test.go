@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -119,7 +118,7 @@ func TestSourceWithoutItsLastSegmentIsAGap(t *testing.T) {
 	segmenttest.RequireNoError(t, logstate.WriteCheckpoint(vfs.OS, directory, testClusterID, logstate.NewMachine(segmenttest.GetLogPosition(log))))
 	paths := segmenttest.ListPaths(t, vfs.OS, filepath.Join(directory, voterstore.LogDirectoryName), ".seg")
 	segmenttest.RequireNoError(t, os.Remove(paths[len(paths)-1]))
-	requireFailure(t, Config{SourceDirectories: []string{directory}}, "the log continued", directory)
+	requireFailure(t, Config{SourceDirectories: []string{directory}}, "The log continued", directory)
 	config := Config{SourceDirectories: []string{directory, writeVoter(t, "b", log)}}
 	requireFailure(t, config, "is an incomplete copy", directory, "--end-offset 40")
 	config.SourceDirectories = config.SourceDirectories[1:]
@@ -252,21 +251,4 @@ func TestLostObjectsHideNoObjectOfAnAncestor(t *testing.T) {
 		segmenttest.RequireNoError(t, os.Remove(filepath.Join(store.String(), key)))
 	}
 	requireFailure(t, Config{Store: store, ClusterID: successorID}, "--end-offset 15")
-}
-
-func TestDirectoryAtFormerAddressesProvesNoMove(t *testing.T) {
-	t.Parallel()
-	original, store := extendLog(buildLog(2), 2, 3, 99, "original"), newStore(t)
-	extended := extendLog(original, 3, 4, 99, "copy")
-	uploadLog(t, store, extended, 2)
-	segmenttest.RequireNoError(t, archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: testClusterID}.RecordMove(t.Context(), 1, map[string]string{"a": "moved:1"}))
-	makeConfig := func(address string) Config {
-		state := raft.HardState{ClusterID: testClusterID, Term: 2}
-		state.Vector[0].Address = address
-		return Config{Store: store, SourceDirectories: []string{writeVoterInState(t, "a", original, state)}}
-	}
-	requireFailure(t, makeConfig("former:1"), "--end-offset 5")
-	requireFailure(t, makeConfig("former:1"), "at offset 2,")
-	requireRestoredLog(t, makeConfig("a:1"), extended)
-	requireRestoredLog(t, makeConfig("moved:1"), extended)
 }

@@ -2,6 +2,8 @@ package restore
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,6 +18,7 @@ import (
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/directoryid"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -57,6 +60,8 @@ func applyWrite(t *testing.T, directory, name string, log []event.Batch, state r
 	store, _, err := voterstore.Open(getVoterConfig(t, directory, name))
 	segmenttest.RequireNoError(t, err)
 	defer store.Close()
+	_, err = directoryid.Create(directory)
+	segmenttest.RequireNoError(t, err)
 	state.IsEstablished = true
 	segmenttest.RequireNoError(t, store.Apply([]raft.DiskWrite{{State: &state, Batches: log}}))
 }
@@ -101,13 +106,39 @@ func newStore(t *testing.T) objectstore.Store {
 // uploadLog stores log in objects of batchCount batches, and returns the last catalog.
 func uploadLog(t *testing.T, store objectstore.Store, log []event.Batch, batchCount int) (catalog archive.Catalog) {
 	writer := archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: testClusterID, VoterNames: []string{"a"}}
-	err := writer.RegisterVoter(t.Context(), "a", "a:1")
+	err := writer.RegisterVoter(t.Context(), "a")
 	for batches := range slices.Chunk(log, batchCount) {
 		segmenttest.RequireNoError(t, err)
 		catalog, err = writer.AddObject(t.Context(), catalog, batches)
 	}
 	segmenttest.RequireNoError(t, err)
+	segmenttest.RequireNoError(t, writer.WriteManifest(t.Context(), archive.Manifest{LastObject: archive.NewManifestObject(catalog.GetLast())}))
 	return catalog
+}
+
+// followPlan executes the plan of config, and returns a plan that needs a choice or has losses as an error. Config.EndOffset accepts the losses.
+func followPlan(t *testing.T, config Config) (Result, error) {
+	unstated := config
+	unstated.Purpose, unstated.DataDirectories = "", nil
+	plan, err := Run(t.Context(), unstated)
+	if err != nil {
+		return plan, err
+	} else if plan.IsRestored {
+		t.Fatal("Run restored without the operator's statements")
+	}
+	if config.ClusterID, err = event.ParseClusterID(plan.SourceClusterID); err != nil {
+		return plan, fmt.Errorf("choose one of the clusters %v", plan.Clusters)
+	}
+	config.AcceptsLoss, config.EndOffset = config.AcceptsLoss || config.EndOffset != nil, &plan.EndOffset
+	config.Purpose = cmp.Or(config.Purpose, archive.PurposeRehearsal)
+	result, err := Run(t.Context(), config)
+	if err == nil && !slices.Equal(result.Losses, plan.Losses) && result.IsRestored {
+		t.Errorf("the plan has the losses %q, and the restore %q", plan.Losses, result.Losses)
+	}
+	if err == nil && !result.IsRestored {
+		err = fmt.Errorf("%s --end-offset %d needs --accept-loss", strings.Join(plan.Losses, " "), plan.EndOffset)
+	}
+	return result, err
 }
 
 // runRestore also checks that no source changes.
@@ -119,7 +150,7 @@ func runRestore(t *testing.T, config Config) (result Result, directory string, e
 	}
 	directory, before := t.TempDir(), readFiles(t, sources...)
 	config.DataDirectories, config.ReportProgress = []string{directory}, func(_, _ event.Offset) {}
-	result, err = Run(t.Context(), config)
+	result, err = followPlan(t, config)
 	if !reflect.DeepEqual(readFiles(t, sources...), before) {
 		t.Error("the restore modified a source")
 	}

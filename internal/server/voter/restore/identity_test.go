@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
@@ -18,15 +17,17 @@ import (
 func registerVoters(t *testing.T, store objectstore.Store, clusterID event.ClusterID, names ...string) archive.Writer {
 	writer := archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: clusterID, VoterNames: names}
 	for _, name := range names {
-		segmenttest.RequireNoError(t, writer.RegisterVoter(t.Context(), name, name+":1"))
+		segmenttest.RequireNoError(t, writer.RegisterVoter(t.Context(), name))
 	}
 	return writer
 }
 
 // uploadCluster stores one object of clusterID, whose only voter is name, after earlier.
 func uploadCluster(t *testing.T, store objectstore.Store, clusterID event.ClusterID, name string, earlier archive.Catalog, batches []event.Batch) archive.Catalog {
-	catalog, err := registerVoters(t, store, clusterID, name).AddObject(t.Context(), earlier, batches)
+	writer := registerVoters(t, store, clusterID, name)
+	catalog, err := writer.AddObject(t.Context(), earlier, batches)
 	segmenttest.RequireNoError(t, err)
+	segmenttest.RequireNoError(t, writer.WriteManifest(t.Context(), archive.Manifest{LastObject: archive.NewManifestObject(catalog.GetLast())}))
 	return catalog
 }
 
@@ -37,14 +38,13 @@ func deriveSuccessorID(hash byte, _ event.ClusterID, log []event.Batch) event.Cl
 func TestStoreWithoutTheSourcesClusterIsRefused(t *testing.T) {
 	t.Parallel()
 	log, store := buildLog(10), newStore(t)
-	config := Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log)}}
+	config := Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log)}, ClusterID: testClusterID}
 	requireFailure(t, config, "holds no archive", "omit --archive")
 	// A voter registers in its own mount point while the archive is not mounted there.
 	registerVoters(t, store, testClusterID, "a")
 	uploadCluster(t, store, event.ClusterID{2}, "x", archive.Catalog{}, extendLog(nil, 1, 3, 3, "unrelated"))
 	requireFailure(t, config, "holds no archive", "omit --archive")
-	requireRestoredLog(t, Config{Store: store, SourceDirectories: config.SourceDirectories, EndOffset: new(event.Offset(10))}, log)
-	registerVoters(t, store, testClusterID, "b", "c")
+	segmenttest.RequireNoError(t, registerVoters(t, store, testClusterID).WriteManifest(t.Context(), archive.Manifest{}))
 	requireRestoredLog(t, config, log)
 }
 
@@ -57,13 +57,13 @@ func TestSourceOfAReplacedClusterNeedsAChoice(t *testing.T) {
 		voterName string
 		log       []event.Batch
 		// sharesObjects is true for a cluster that continues the catalog of its source.
-		sharesObjects, isChoice bool
+		sharesObjects bool
 	}{
-		"restored with the archive":    {successorID, "x", extended, true, true},
-		"restored without the archive": {successorID, "x", extended, false, true},
-		"new log of the same voters":   {event.ClusterID{2}, "a", extendLog(nil, 1, 20, 99, "new"), false, true},
-		"unrelated":                    {event.ClusterID{2}, "x", extendLog(nil, 1, 20, 99, "new"), false, false},
-		"unrelated and restored":       {successorID, "x", extendLog(nil, 1, 20, 99, "new"), false, false},
+		"restored with the archive":    {successorID, "x", extended, true},
+		"restored without the archive": {successorID, "x", extended, false},
+		"new log of the same voters":   {event.ClusterID{2}, "a", extendLog(nil, 1, 20, 99, "new"), false},
+		"unrelated":                    {event.ClusterID{2}, "x", extendLog(nil, 1, 20, 99, "new"), false},
+		"unrelated and restored":       {successorID, "x", extendLog(nil, 1, 20, 99, "new"), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			store := newStore(t)
@@ -73,11 +73,7 @@ func TestSourceOfAReplacedClusterNeedsAChoice(t *testing.T) {
 			}
 			uploadCluster(t, store, test.clusterID, test.voterName, earlier, test.log[earlier.GetLast().End.Index:])
 			config := Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log)}}
-			if !test.isChoice {
-				requireRestoredLog(t, config, log)
-				return
-			}
-			requireFailure(t, config, "--cluster-id "+test.clusterID.String(), "--cluster-id "+testClusterID.String())
+			requireFailure(t, config, "choose one", test.clusterID.String(), testClusterID.String())
 			config.ClusterID = test.clusterID
 			requireRestoredLog(t, config, test.log)
 			config.ClusterID = testClusterID
@@ -86,21 +82,11 @@ func TestSourceOfAReplacedClusterNeedsAChoice(t *testing.T) {
 	}
 }
 
-func TestRestoredAncestorNeedsNoChoice(t *testing.T) {
-	t.Parallel()
-	log, store := buildLog(15), newStore(t)
-	secondID := deriveSuccessorID(2, testClusterID, log[:5])
-	thirdID := deriveSuccessorID(3, secondID, log[:10])
-	catalog := uploadCluster(t, store, secondID, "a", uploadLog(t, store, log[:5], 5), log[5:10])
-	uploadCluster(t, store, thirdID, "a", catalog, log[10:])
-	directory := writeVoterInState(t, "a", log, raft.HardState{ClusterID: thirdID, Term: 1})
-	requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{directory}}, log)
-}
-
 func TestOutputOfAKilledRestoreIsOnlyReplaced(t *testing.T) {
 	t.Parallel()
 	log, directory, killed := extendLog(nil, 1, 12, 12, strings.Repeat("x", 1<<20)), t.TempDir(), t.TempDir()
 	config := Config{SourceDirectories: []string{writeVoter(t, "a", log)}, DataDirectories: []string{directory}}
+	config.ClusterID, config.EndOffset = testClusterID, new(event.Offset(12))
 	config.ReportProgress = func(offset, _ event.Offset) {
 		if offset == 10 {
 			segmenttest.RequireNoError(t, os.CopyFS(killed, os.DirFS(directory)))
@@ -136,21 +122,4 @@ func TestVerifyChecksANewlyRestoredDirectory(t *testing.T) {
 	if report, err := voterstore.Verify(vfs.OS, directory); err != nil || len(report.Damage) == 0 {
 		t.Errorf("Verify returned %+v and %v for the directory without its log", report, err)
 	}
-}
-
-func TestHistoryAfterAMoveOfAllVotersNeedsAChoice(t *testing.T) {
-	t.Parallel()
-	common, store := buildLog(6), newStore(t)
-	copied := extendLog(common, 2, 6, 99, "copy")
-	uploadLog(t, store, common, 6)
-	segmenttest.RequireNoError(t, registerVoters(t, store, testClusterID).RecordMove(t.Context(), 1, nil))
-	requireRestoredLog(t, Config{Store: store}, common)
-
-	name := getHistoryName(uploadLog(t, store, copied, 6))
-	for _, directories := range [][]string{nil, {writeVoter(t, "a", common)}} {
-		requireFailure(t, Config{Store: store, SourceDirectories: directories}, "other addresses", "--prefer "+name, "--end-offset 6")
-	}
-	requireRestoredLog(t, Config{Store: store, EndOffset: new(event.Offset(6))}, common)
-	requireRestoredLog(t, Config{Store: store, Preferred: []string{name}}, copied)
-	requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", copied[:8])}}, copied)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/storage/directoryid"
 	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -20,7 +21,7 @@ func TestArchiveDoesNotHideAnIncompleteCopy(t *testing.T) {
 	endOffset := event.Offset(19)
 	for reason, modify := range map[string]func(directory, lastSegmentPath string) error{
 		"its last segment file is truncated": func(_, path string) error { return os.Truncate(path, 150) },
-		"its last segment file is missing":   func(_, path string) error { return os.Remove(path) },
+		"it has no directory ID":             func(_, path string) error { return os.Remove(path) },
 		"it has no state files": func(directory, _ string) error {
 			logDirectory := filepath.Join(directory, voterstore.LogDirectoryName)
 			return errors.Join(os.RemoveAll(directory), os.MkdirAll(logDirectory, 0o700))
@@ -32,6 +33,7 @@ func TestArchiveDoesNotHideAnIncompleteCopy(t *testing.T) {
 		requireRestoredLog(t, config, log)
 		paths := segmenttest.ListPaths(t, vfs.OS, filepath.Join(directory, voterstore.LogDirectoryName), ".seg")
 		segmenttest.RequireNoError(t, modify(directory, paths[len(paths)-1]))
+		segmenttest.RequireNoError(t, vfs.RemoveIfExists(vfs.OS, filepath.Join(directory, directoryid.FileName))) // Nor this file.
 		requireFailure(t, config, directory, reason, "--end-offset 19")
 		config.EndOffset = &endOffset
 		requireRestoredLog(t, config, log[:19])

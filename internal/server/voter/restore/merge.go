@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/archive"
@@ -161,15 +160,23 @@ func (m *merger) selectBranch(branches []branch) (branch, error) {
 }
 
 func (m *merger) discardBranch(losers branch) {
-	for _, loser := range losers {
-		if loser.last.EndOffset > m.logPosition.EndOffset {
-			m.discarded = append(m.discarded, DiscardedBranch{Source: loser.name, StartOffset: m.logPosition.EndOffset, EndOffset: loser.last.EndOffset})
-		}
-	}
+	m.discarded = append(m.discarded, losers.listEventsFrom(m.logPosition.EndOffset)...)
 	m.sources = slices.DeleteFunc(m.sources, func(s *source) bool { return slices.Contains(losers, s) })
 }
 
-func (m *merger) discardRemainder() { m.discardBranch(slices.Clone(m.sources)) }
+// listDiscarded returns Result.DiscardedBranches for a restored log that ends at endOffset.
+func (m *merger) listDiscarded(endOffset event.Offset) []DiscardedBranch {
+	return slices.Concat(m.discarded, branch(m.sources).listEventsFrom(endOffset))
+}
+
+func (b branch) listEventsFrom(offset event.Offset) (discarded []DiscardedBranch) {
+	for _, current := range b {
+		if current.last.EndOffset > offset {
+			discarded = append(discarded, DiscardedBranch{Source: current.name, StartOffset: offset, EndOffset: current.last.EndOffset})
+		}
+	}
+	return discarded
+}
 
 // acceptBatch takes the result of peekBatch.
 func (m *merger) acceptBatch(batch event.Batch, holders branch) {
@@ -182,37 +189,6 @@ func (m *merger) acceptBatch(batch event.Batch, holders branch) {
 			current.survivor.ReplaceDamagedBatch(batch)
 		}
 	}
-}
-
-// findGap returns an error if a source shows that the log continued, or may have, after the merged log's end.
-func (m *merger) findGap() error {
-	var details []string
-	verb := "may have continued"
-	for _, current := range m.sources {
-		if max(current.commitIndex, current.syncedIndex, current.last.Index) <= m.logPosition.Index {
-			// No file bounds the end of an incomplete copy's original, and each other source may lag or be a backup.
-			if current.survivor != nil && current.survivor.IncompleteReason != "" {
-				details = append(details, fmt.Sprintf("%s is an incomplete copy: %s; copy it again. If the original is lost, add every other survivor, and then omit this --source or pass the --end-offset below", current.name, current.survivor.IncompleteReason))
-			} else if current.survivor != nil && current.survivor.DamagedTailBytes > 0 {
-				details = append(details, current.name+" ends with damaged or unreadable bytes: acknowledged events, or a write that a crash interrupted")
-			}
-			continue
-		}
-		verb = "continued"
-		detail := current.name + " has no later batch intact"
-		if damage := cmp.Or(current.damage, current.endDamage); damage != nil {
-			detail = damage.Error()
-		} else if current.head != nil {
-			detail = fmt.Sprintf("%s continues at offset %d", current.name, current.head.FirstOffset())
-		}
-		details = append(details, detail)
-	}
-	if details == nil {
-		return nil
-	}
-	return fmt.Errorf("the log %s after offset %d, but no copy has its next batch:\n  %s\n"+
-		"Put the missing data back, or add a copy with --source or --archive. To lose the rest of the log instead, pass --end-offset %[2]d",
-		verb, m.logPosition.EndOffset, strings.Join(details, "\n  "))
 }
 
 func describeChoice(last event.LogPosition, flag string) string {

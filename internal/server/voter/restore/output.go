@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -79,12 +80,7 @@ func (o *output) addBatch(batch event.Batch, object archive.Reference) error {
 func (o *output) addRevocations() (int, error) {
 	writes := o.revocations.ListWrites(o.state)
 	for chunk := range slices.Chunk(writes, maxRevocationsPerBatch) {
-		logPosition := o.state.LogPosition()
-		var records []event.ControlRecord
-		for i, write := range chunk {
-			records = append(records, event.ControlRecord{Ticket: event.IdempotencyToken{Nonce: uint64(logPosition.Checksum) + uint64(i), BaseIndex: logPosition.Index}, StateWrite: write})
-		}
-		if err := o.addBatch(event.BuildControlBatch(logPosition, logPosition.Term, logPosition.Index, logPosition.Timestamp, records), archive.Reference{}); err != nil {
+		if err := o.addBatch(buildControlBatch(o.state.LogPosition(), chunk...), archive.Reference{}); err != nil {
 			return 0, err
 		}
 	}
@@ -101,9 +97,9 @@ func (o *output) writePending(segmentBytes int64) error {
 	return nil
 }
 
-// finish takes the result of selectSibling, and the catalog that ends with lastObject.
-func (o *output) finish(source, sibling event.ClusterID, catalog archive.Catalog) error {
-	if err := o.addBatch(buildFirstBatch(o.state.LogPosition(), sibling, catalog), archive.Reference{}); err != nil {
+// finish takes the catalog that ends with lastObject.
+func (o *output) finish(ctx context.Context, lineage archive.Lineage, catalog archive.Catalog) error {
+	if err := o.addBatch(buildFirstBatch(o.state.LogPosition(), lineage, catalog), archive.Reference{}); err != nil {
 		return err
 	}
 	// A short log allocates no whole segment. A record adds less than its batch's length.
@@ -111,26 +107,31 @@ func (o *output) finish(source, sibling event.ClusterID, catalog archive.Catalog
 		return err
 	}
 	for _, current := range o.targets {
-		if err := current.finish(source, sibling, o.state); err != nil {
+		if err := current.finish(ctx, lineage.ParentID, o.state); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// buildFirstBatch commits the log through log position, and replaces the old cluster's record of its archive with
-// catalog, which may be empty. It depends only on the copies, so voters that restore separately get the same log.
-// It covers the restore offset of sibling, so voters that would derive different cluster IDs report that their logs differ.
-func buildFirstBatch(logPosition event.LogPosition, sibling event.ClusterID, catalog archive.Catalog) event.Batch {
+// buildFirstBatch commits the log through logPosition, stores lineage, and replaces the old cluster's record of its archive with catalog,
+// which may be empty. It depends only on the copies and the flags, so voters that restore separately get the same log.
+func buildFirstBatch(logPosition event.LogPosition, lineage archive.Lineage, catalog archive.Catalog) event.Batch {
 	write := event.StateWrite{Key: archive.StateKey}
 	if catalog.GetLast().Number > 0 {
 		write.Value = archive.Record{Catalog: catalog}.Encode()
 	}
-	ticket := event.IdempotencyToken{Nonce: uint64(logPosition.Checksum), BaseIndex: logPosition.Index}
-	if offset, isRestored := sibling.GetRestoreOffset(); isRestored {
-		ticket.Nonce ^= uint64(offset) + 1
+	return buildControlBatch(logPosition, write, lineage.BuildWrite())
+}
+
+// buildControlBatch returns the batch after logPosition with writes.
+func buildControlBatch(logPosition event.LogPosition, writes ...event.StateWrite) event.Batch {
+	var records []event.ControlRecord
+	for i, write := range writes {
+		token := event.IdempotencyToken{Nonce: uint64(logPosition.Checksum) + uint64(i), BaseIndex: logPosition.Index}
+		records = append(records, event.ControlRecord{Ticket: token, StateWrite: write})
 	}
-	return event.BuildControlBatch(logPosition, logPosition.Term, logPosition.Index, logPosition.Timestamp, []event.ControlRecord{{Ticket: ticket, StateWrite: write}})
+	return event.BuildControlBatch(logPosition, logPosition.Term, logPosition.Index, logPosition.Timestamp, records)
 }
 
 func (o *output) close() {

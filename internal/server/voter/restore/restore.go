@@ -1,5 +1,5 @@
-// Package restore builds voters' data directories from the copies of a log that survive: voters'
-// directories, an archive, or both.
+// Package restore builds voters' data directories from the copies of a log that survive: an archive, and the
+// directories of voters and followers. It also makes backups of directories, and says whether a copy is complete.
 //
 // It replays every batch, which verifies the copies and derives the request ID index and the
 // replicated state. The intact start of the archive stays there, and the directories get the rest.
@@ -24,137 +24,146 @@ import (
 type Config struct {
 	// Store is nil without an archive.
 	Store objectstore.Store
-	// SourceDirectories were voters' data directories.
+	// SourceDirectories were the data directories of voters or followers, or are backups.
 	SourceDirectories []string
-	// ClusterID selects one of several clusters, and may otherwise be zero.
+	// Run only plans unless it has ClusterID, EndOffset and DataDirectories, Purpose with a Store, and AcceptsLoss with any Result.Losses.
 	ClusterID event.ClusterID
 	// Preferred names the copies to follow at a fork, as the error about that fork does.
 	Preferred []string
-	// EndOffset, unless nil, discards the events from that offset on.
+	// EndOffset, unless nil, is where the restored log ends. No input proves that nothing later exists, so the operator states it.
 	EndOffset *event.Offset
+	// MinEndOffset is outside evidence of the log's end. Run fails below it.
+	MinEndOffset event.Offset
+	AcceptsLoss  bool
+	Purpose      archive.Purpose
+	// ProbeVoter returns the cluster ID of the member at address, or "" if none answers. Only archive.PurposeSupersede needs it.
+	ProbeVoter func(ctx context.Context, address string) (clusterID string, _ error)
 	// DataDirectories are empty or missing.
 	DataDirectories []string
 	// ReportProgress is called after each batch.
 	ReportProgress func(offset, endOffset event.Offset)
 }
 
-// Result describes what was restored.
-type Result struct {
-	SourceClusterID string `json:"source_cluster_id"`
-	// EndOffset is the exclusive end of the restored log, and EndTime the timestamp of its last batch.
-	EndOffset event.Offset `json:"end_offset"`
-	EndTime   time.Time    `json:"end_time"`
-	// ProvenEndOffset ends the events that a copy proves committed. Those after it may have been acknowledged.
-	ProvenEndOffset event.Offset `json:"proven_end_offset"`
-	// The events before ArchivedEndOffset are only in the archive, in ObjectCount objects of TotalBytes.
-	ArchivedEndOffset event.Offset `json:"archived_end_offset"`
-	ObjectCount       uint64       `json:"object_count"`
-	TotalBytes        int64        `json:"total_bytes"`
-	// DiscardedBranches has the events that differ from the restored log, or follow Config.EndOffset.
-	DiscardedBranches []DiscardedBranch `json:"discarded_branches,omitempty"`
-	// SkippedSources are the directories of other clusters than Config.ClusterID that filled no gap.
-	SkippedSources []string `json:"skipped_sources,omitempty"`
-	// LaterRevocationCount counts the tokens that stay revoked although the restored batches do not revoke them.
-	LaterRevocationCount int `json:"later_revocation_count,omitempty"`
-	// DeniedObjects has the keys of the objects outside the restored log whose revocations are unknown, because the store denies access.
-	DeniedObjects []string `json:"denied_objects,omitempty"`
+func (c Config) isStated() bool {
+	return !c.ClusterID.IsZero() && c.EndOffset != nil && len(c.DataDirectories) > 0 && (c.Purpose != "" || c.Store == nil)
 }
 
-// Run restores a cluster. It writes nothing to the archive or to a source directory.
+// Run reads and verifies every copy, and restores the cluster if config allows it. It writes nothing to the archive or to a source directory.
 func Run(ctx context.Context, config Config) (Result, error) {
-	copies := selection{revocations: tokenstore.RevocationSet{}}
+	copies := selection{revocations: tokenstore.RevocationSet{}, manifests: map[event.ClusterID]archive.Manifest{}}
 	defer copies.close()
 	reader := archive.NewRestoreReader(config.Store, readTimeout)
-	err := copies.addDirectories(config)
-	if err == nil && config.Store != nil {
-		err = copies.addArchive(ctx, reader, config)
+	clusters, err := copies.selectSources(ctx, reader, config)
+	result := Result{Clusters: clusters, Losses: []string{}}
+	if err != nil || copies.clusterID.IsZero() {
+		return result, err
 	}
-	if err == nil {
-		err = copies.markPreferred(config.Preferred)
+	result.SourceClusterID, result.Losses = copies.clusterID.String(), copies.listUnprovenLosses()
+	var built *output
+	if config.isStated() && (config.AcceptsLoss || len(result.Losses) == 0) {
+		if config.Purpose == archive.PurposeSupersede {
+			if err := copies.checkParentStopped(ctx, reader, config); err != nil {
+				return Result{}, err
+			}
+		}
+		built = newOutput(copies.revocations)
+		defer built.close()
+		if err := built.openTargets(config); err != nil {
+			return Result{}, err
+		}
+	}
+	if err = copies.mergeSources(ctx, config, built, &result); err == nil {
+		err = copies.readRemainingBatches(ctx)
+	}
+	// A partial listing looks like a gap.
+	if err = cmp.Or(reader.CheckListings(ctx, copies.listings), err); err == nil {
+		err = result.checkEnd(config)
 	}
 	if err != nil {
 		return Result{}, err
 	}
-	relatedIDs, err := copies.inspectOtherClusters(ctx, reader, config)
-	if err != nil {
-		return Result{}, err
+	result.Sources, result.SkippedSources = copies.summarizeSources(), copies.skipped
+	if built == nil || len(result.Losses) > 0 && !config.AcceptsLoss {
+		return result, nil
 	}
-	built := newOutput(copies.revocations)
-	defer built.close()
-	if err := built.openTargets(config); err != nil {
-		return Result{}, err
+	err = copies.finishOutput(ctx, reader, config, built, &result)
+	return result, err
+}
+
+// finishOutput adds the revocations that the restored log lacks, and the batch that starts the new cluster.
+func (s *selection) finishOutput(ctx context.Context, reader *archive.Reader, config Config, built *output, result *Result) (err error) {
+	if built.state.LogPosition().Index == 0 {
+		return fmt.Errorf("no copy has the start of the log of cluster %s; add the voters' --archive, or another --source", s.clusterID)
 	}
-	merged := &merger{sources: slices.Clone(copies.sources)}
-	provenEndOffset, err := copyBatches(ctx, config, &copies, merged, built)
-	if err != nil {
-		return Result{}, cmp.Or(reader.CheckListings(ctx, copies.listings), err) // A partial listing looks like a gap.
+	if err := s.readOtherObjects(ctx, reader); err != nil {
+		return err
 	}
-	if merged.logPosition.Index == 0 || copies.clusterID.IsZero() {
-		return Result{}, errors.New("the sources hold no cluster's log; name a surviving voter's directory with --source, or the voters' --archive")
-	}
-	if err := copies.readRemainder(ctx, reader); err != nil {
-		return Result{}, err
-	}
-	revocationCount, err := built.addRevocations()
-	if err != nil {
-		return Result{}, err
+	if result.LaterRevocationCount, err = built.addRevocations(); err != nil {
+		return err
 	}
 	var catalog archive.Catalog
 	if built.lastObject.Number > 0 {
 		if catalog, err = reader.LoadCatalog(ctx, built.lastObject); err != nil {
-			return Result{}, err
+			return err
 		}
 	}
-	if err := reader.CheckListings(ctx, copies.listings); err != nil {
-		return Result{}, err
+	if err := reader.CheckListings(ctx, s.listings); err != nil {
+		return err
 	}
-	return Result{
-		SourceClusterID: copies.clusterID.String(), EndOffset: merged.logPosition.EndOffset, EndTime: merged.logPosition.Timestamp.Time(), ProvenEndOffset: provenEndOffset,
-		ArchivedEndOffset: built.lastObject.End.EndOffset, ObjectCount: built.lastObject.Number, TotalBytes: catalog.TotalBytes,
-		DiscardedBranches: merged.discarded, SkippedSources: copies.skipped, LaterRevocationCount: revocationCount,
-		DeniedObjects: slices.Sorted(slices.Values(copies.deniedKeys)),
-	}, built.finish(copies.clusterID, selectSibling(copies.clusterID, merged.logPosition, relatedIDs), catalog)
+	result.ArchivedEndOffset, result.ObjectCount, result.TotalBytes = built.lastObject.End.EndOffset, built.lastObject.Number, catalog.TotalBytes
+	result.DeniedObjects = slices.Sorted(slices.Values(s.deniedKeys))
+	err = built.finish(ctx, archive.Lineage{ParentID: s.clusterID, ForkOffset: result.EndOffset, Purpose: config.Purpose}, catalog)
+	result.IsRestored = err == nil
+	return err
 }
 
-// copyBatches also keeps the batches that no copy proves committed. A commit is recorded only in a
-// later batch, so the last acknowledged one has no proof; and an append that a leader has put in a
-// batch is answered as acknowledged or unknown, which both allow it to be stored.
-func copyBatches(ctx context.Context, config Config, copies *selection, merged *merger, built *output) (provenEndOffset event.Offset, _ error) {
-	var endOffset event.Offset
-	for _, current := range merged.sources {
-		endOffset = max(endOffset, current.last.EndOffset)
+// mergeSources sets the ends and losses of result, and passes the batches up to Config.EndOffset to built, unless that is nil.
+// It reads beyond that offset too, so that the plan does not depend on it.
+//
+// It keeps the batches that no copy proves committed. A commit is recorded only in a later batch, so the last acknowledged one has no
+// proof; and an append that a leader has put in a batch is answered as acknowledged or unknown, which both allow it to be stored.
+func (s *selection) mergeSources(ctx context.Context, config Config, built *output, result *Result) error {
+	merged, longestEndOffset := &merger{sources: slices.Clone(s.sources)}, event.Offset(0)
+	for _, current := range s.sources {
+		longestEndOffset = max(longestEndOffset, current.last.EndOffset)
 	}
 	var unproven []event.LogPosition
 	for ctx.Err() == nil {
 		batch, holders, err := merged.peekBatch()
-		for _, holder := range holders {
-			err = cmp.Or(err, holder.checkMove(batch))
-		}
-		isAtLimit := config.EndOffset != nil && merged.logPosition.EndOffset == *config.EndOffset
-		switch {
-		case isAtLimit && (errors.Is(err, errFork) || errors.Is(err, errMoved) || err == nil && (batch == nil || batch.EventCount() > 0)):
-			merged.discardRemainder()
-			return provenEndOffset, nil
-		case err != nil:
-			return 0, err
-		case batch == nil && copies.fillGap(ctx, merged):
+		if err == nil && batch == nil && s.fillGap(ctx, merged) {
 			continue
+		}
+		isAtLimit := config.EndOffset != nil && merged.logPosition.EndOffset >= *config.EndOffset
+		switch {
+		case isAtLimit && errors.Is(err, errFork):
+			result.Losses = append(result.Losses, fmt.Sprintf("The copies fork after offset %d, and each fork may hold acknowledged events.", merged.logPosition.EndOffset))
+		case err != nil:
+			return err
 		case batch == nil:
-			if err = merged.findGap(); err == nil && config.EndOffset != nil {
-				err = fmt.Errorf("--end-offset is %d, and the log ends at offset %d", *config.EndOffset, merged.logPosition.EndOffset)
+			result.Losses = append(result.Losses, merged.listGapLosses()...)
+			if manifest := s.manifests[s.clusterID]; manifest.CommitEndOffset > merged.logPosition.EndOffset {
+				result.Losses = append(result.Losses, fmt.Sprintf("The manifest states that the committed log had reached offset %d at %s.",
+					manifest.CommitEndOffset, manifest.UpdateTime.Format(time.RFC3339)))
 			}
-			return provenEndOffset, err
-		case config.EndOffset != nil && batch.EndOffset() > *config.EndOffset:
-			return 0, fmt.Errorf("--end-offset is %d, inside a batch; use %d or %d", *config.EndOffset, batch.FirstOffset(), batch.EndOffset())
+		case config.EndOffset == nil || batch.EndOffset() <= *config.EndOffset:
+			result.EndOffset, result.EndTime = batch.EndOffset(), getEndTime(batch.LogPosition())
+			if built != nil {
+				if err := built.addBatch(batch, holders.findIntactObject()); err != nil {
+					return err
+				}
+			}
+		case !isAtLimit:
+			return fmt.Errorf("--end-offset is %d, inside a batch; use %d or %d", *config.EndOffset, batch.FirstOffset(), batch.EndOffset())
+		}
+		if batch == nil {
+			result.AvailableEndOffset, result.DiscardedBranches = merged.logPosition.EndOffset, merged.listDiscarded(result.EndOffset)
+			return nil
 		}
 		merged.acceptBatch(batch, holders)
 		for unproven = append(unproven, batch.LogPosition()); len(unproven) > 0 && unproven[0].Index <= merged.provenIndex; unproven = unproven[1:] {
-			provenEndOffset = unproven[0].EndOffset
+			result.ProvenEndOffset = unproven[0].EndOffset
 		}
-		if err := built.addBatch(batch, holders.findIntactObject()); err != nil {
-			return 0, err
-		}
-		config.ReportProgress(batch.EndOffset(), endOffset)
+		config.ReportProgress(batch.EndOffset(), longestEndOffset)
 	}
-	return 0, ctx.Err()
+	return ctx.Err()
 }

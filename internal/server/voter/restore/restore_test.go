@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -22,7 +21,7 @@ func TestDirectoriesFillEachOthersGaps(t *testing.T) {
 	damageBatch(t, second, log[20])
 	removeFirstSegments(t, second, 2)
 	requireRestoredLog(t, Config{SourceDirectories: []string{first, second}}, log)
-	requireFailure(t, Config{SourceDirectories: []string{second}}, "continued after offset 0", "--archive")
+	requireFailure(t, Config{SourceDirectories: []string{second}}, "continued after offset 0")
 
 	requireFailure(t, Config{SourceDirectories: []string{first}}, "continues at offset 25", "--end-offset 24")
 	result := requireRestoredLog(t, Config{SourceDirectories: []string{first}, EndOffset: new(event.Offset(24))}, log[:24])
@@ -50,7 +49,7 @@ func TestLogOfSeveralWritesIsRestoredTwice(t *testing.T) {
 	requireRestoredLog(t, config, log)
 	_, restored, err := runRestore(t, config)
 	segmenttest.RequireNoError(t, err)
-	requireRestoredLog(t, Config{SourceDirectories: []string{restored}}, append(log, buildFirstBatch(segmenttest.GetLogPosition(log), event.ClusterID{}, archive.Catalog{})))
+	requireRestoredLog(t, Config{SourceDirectories: []string{restored}}, append(log, buildFirstBatch(segmenttest.GetLogPosition(log), archive.Lineage{ParentID: testClusterID, ForkOffset: 20, Purpose: archive.PurposeRehearsal}, archive.Catalog{})))
 }
 
 func TestUnprovenTailIsKeptAndReported(t *testing.T) {
@@ -185,7 +184,7 @@ func TestDirectoriesOfTwoClustersNeedAChoice(t *testing.T) {
 	t.Parallel()
 	log, otherID := buildLog(5), event.ClusterID{2}
 	directories := []string{writeVoterInState(t, "a", extendLog(nil, 1, 9, 9, "other"), raft.HardState{ClusterID: otherID, Term: 1}), writeVoter(t, "b", log)}
-	requireFailure(t, Config{SourceDirectories: directories}, fmt.Sprintf("--cluster-id %s (%s)", otherID, directories[0]), testClusterID.String())
+	requireFailure(t, Config{SourceDirectories: directories}, "choose one", otherID.String(), testClusterID.String())
 	result := requireRestoredLog(t, Config{SourceDirectories: directories, ClusterID: testClusterID}, log)
 	if !reflect.DeepEqual(result.SkippedSources, directories[:1]) {
 		t.Errorf("SkippedSources is %q", result.SkippedSources)
@@ -198,18 +197,23 @@ func TestRestoredDirectoryLeadsToItsSourcesObjects(t *testing.T) {
 	catalog := uploadLog(t, store, log, 5)
 	_, restored, err := runRestore(t, Config{Store: store})
 	segmenttest.RequireNoError(t, err)
-	first := buildFirstBatch(segmenttest.GetLogPosition(log), event.ClusterID{}, catalog)
+	first := buildFirstBatch(segmenttest.GetLogPosition(log), archive.Lineage{ParentID: testClusterID, ForkOffset: 10, Purpose: archive.PurposeRehearsal}, catalog)
 	extended := extendLog([]event.Batch{first}, 2, 3, 99, "new")
 	applyWrite(t, restored, "a", extended[1:], raft.HardState{ClusterID: event.ClusterID{2}, Term: 2})
-	requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{restored}}, append(log, extended...))
+	config := Config{Store: store, SourceDirectories: []string{restored}, ClusterID: event.ClusterID{2}}
+	requireFailure(t, config, "has no manifest")
+	config.AcceptsLoss = true
+	requireRestoredLog(t, config, append(log, extended...))
 }
 
 func TestUnusableDirectoriesAreNamed(t *testing.T) {
 	t.Parallel()
-	requireFailure(t, Config{SourceDirectories: []string{t.TempDir()}}, "holds no voter's log")
-	requireFailure(t, Config{SourceDirectories: []string{writeVoter(t, "a", nil)}}, "hold no cluster's log")
+	requireFailure(t, Config{SourceDirectories: []string{t.TempDir()}}, "holds neither a voter's log")
+	requireFailure(t, Config{SourceDirectories: []string{writeVoter(t, "a", nil)}}, "no copy has the start of the log")
 	directory := writeVoter(t, "a", buildLog(1))
-	_, err := Run(t.Context(), Config{SourceDirectories: []string{directory}, DataDirectories: []string{filepath.Join(directory, "restored")}})
+	_, err := Run(t.Context(), Config{
+		SourceDirectories: []string{directory}, DataDirectories: []string{filepath.Join(directory, "restored")}, ClusterID: testClusterID, EndOffset: new(event.Offset(1)),
+	})
 	if err == nil || !strings.Contains(err.Error(), "never modifies") {
 		t.Errorf("a restore into its source returned %v", err)
 	}

@@ -4,22 +4,30 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
-// readRemainder reads the batches that the restored log omits, for their revocations. A token that another
-// cluster or history with the same start has revoked is as compromised in the selected one.
-func (s *selection) readRemainder(ctx context.Context, reader *archive.Reader) error {
-	scannedKeys := map[string]bool{}
+// readRemainingBatches reads the batches that the merged log omits, for their revocations and their damage.
+func (s *selection) readRemainingBatches(ctx context.Context) error {
 	for _, current := range s.opened {
 		for err := current.skipThrough(0); err != nil || current.head != nil; err = current.skipThrough(current.head.Index()) {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return fmt.Errorf("search %s for token revocations: %w", current.name, err)
 			}
 		}
+	}
+	return nil
+}
+
+// readOtherObjects reads the objects that no source has read, for their revocations. A token that another
+// cluster or history with the same start has revoked is as compromised in the selected one.
+func (s *selection) readOtherObjects(ctx context.Context, reader *archive.Reader) error {
+	scannedKeys := map[string]bool{}
+	for _, current := range s.opened {
 		for _, key := range current.scannedKeys {
 			scannedKeys[key] = true
 		}
@@ -56,4 +64,18 @@ func (s *selection) maySharePrefix(ctx context.Context, reader *archive.Reader, 
 		return false, err
 	}
 	return reader.MayContainLogPosition(ctx, histories, s.first)
+}
+
+// findFirstLogPosition describes the first batch of the log, which a restored cluster shares with its source. It is zero if no copy has it.
+func (s *selection) findFirstLogPosition() (event.LogPosition, error) {
+	// The archive is the last source, and has only committed batches.
+	for _, current := range slices.Backward(s.sources) {
+		if err := current.skipThrough(0); err != nil {
+			return event.LogPosition{}, err
+		}
+		if current.head != nil && current.head.Index() == 1 {
+			return current.head.LogPosition(), nil
+		}
+	}
+	return event.LogPosition{}, nil
 }

@@ -103,5 +103,6 @@ func TestDeniedNewestObjectOfAnotherClusterIsReported(t *testing.T) {
 	if err != nil || result.LaterRevocationCount != 1 || !slices.Equal(result.DeniedObjects, []string{store.deniedKey}) {
 		t.Errorf("Run returned %+v and %v, expected one revocation and the denied object %s", result, err, store.deniedKey)
 	}
-	requireFailure(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", shared)}}, "permission denied")
+	requireFailure(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", shared)}}, "choose one")
+	requireFailure(t, Config{Store: store, ClusterID: successorID}, "permission denied")
 }

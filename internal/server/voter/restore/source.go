@@ -3,11 +3,9 @@ package restore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"path"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -17,13 +15,15 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-var errMoved = errors.New("the archive continues with voters at other addresses")
-
-// source is one copy of the log, which may have gaps: a voter's directory or a history in the archive.
+// source is one copy of the log, which may have gaps: a directory or a history in the archive.
 type source struct {
-	// name is what Config.Preferred calls this copy.
-	name        string
+	// name is what Config.Preferred calls this copy, and label what the plan does.
+	name, label string
 	isPreferred bool
+	// isRetained marks the voterstore.RetainedSegments of another source.
+	isRetained bool
+	// unprovenReason and damageReason, unless empty, explain Unknown and Damaged.
+	unprovenReason, damageReason string
 	// survivor is nil for the archive.
 	survivor *voterstore.ReadOnlyStore
 	last     event.LogPosition
@@ -40,11 +40,6 @@ type source struct {
 	// revocations is shared by all sources, and gets those of every batch that is read.
 	revocations tokenstore.RevocationSet
 
-	// moveTerm, unless nil, is a term after which this history of the archive may be that of a copy of the cluster.
-	moveTerm *event.Term
-	// directoryTerm is the last term of the directories, which need no choice, and movePosition describes the first batch after moveTerm.
-	directoryTerm event.Term
-	movePosition  string
 	// object holds head, if this is the archive.
 	object archive.ScannedObject
 	// scannedKeys are those of the objects that have been read.
@@ -54,11 +49,25 @@ type source struct {
 }
 
 func newDirectorySource(directory string, survivor *voterstore.ReadOnlyStore, revocations tokenstore.RevocationSet) *source {
-	s := &source{name: directory, survivor: survivor, last: survivor.Last, commitIndex: survivor.CommitIndex, syncedIndex: survivor.SyncedIndex, revocations: revocations}
+	s := &source{name: directory, label: directory, survivor: survivor, last: survivor.Last, commitIndex: survivor.CommitIndex, syncedIndex: survivor.SyncedIndex, revocations: revocations}
 	record, _ := archive.DecodeRecord(logstate.ListCheckpointEntries(vfs.OS, directory, survivor.ClusterID, archive.StateKey)) // An unreadable record covers nothing.
 	// The record outlasts lost segments.
 	s.recorded, s.syncedIndex = record.Catalog, max(s.syncedIndex, record.GetLast().End.Index)
-	s.readNext, s.stop = iter.Pull2(survivor.ListBatches())
+	s.readNext, s.stop = iter.Pull2(func(yield func(event.Batch, error) bool) {
+		lastIndex := survivor.BaseIndex
+		for batch, err := range survivor.ListBatches() {
+			if err == nil && batch.Index() != lastIndex+1 {
+				s.damageReason = cmp.Or(s.damageReason, fmt.Sprintf("batches before offset %d are damaged or missing", batch.FirstOffset()))
+			}
+			if !yield(batch, err) || err != nil {
+				return
+			}
+			lastIndex = batch.Index()
+		}
+		if lastIndex < survivor.Last.Index {
+			s.damageReason = cmp.Or(s.damageReason, "its last batches are damaged or missing")
+		}
+	})
 	return s
 }
 
@@ -89,6 +98,9 @@ func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archi
 			if s.object, isOpen = <-objects; !isOpen {
 				return nil, scanError, false
 			}
+			if s.object.Damage != nil {
+				s.damageReason = cmp.Or(s.damageReason, s.object.Damage.Error())
+			}
 			remaining, s.scannedKeys = s.object.Batches, append(s.scannedKeys, s.object.GetKey())
 		}
 		batch := remaining[0]
@@ -100,21 +112,6 @@ func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archi
 		return batch, nil, true
 	}
 	return s
-}
-
-// checkMove fails for the first batch after both moveTerm and directoryTerm, unless the operator has chosen this history.
-func (s *source) checkMove(batch event.Batch) error {
-	if s.moveTerm == nil || s.isPreferred || batch.Term() <= *s.moveTerm {
-		return nil
-	}
-	if s.movePosition == "" {
-		s.movePosition = fmt.Sprintf("offset %d, at %s", batch.FirstOffset(), batch.LogPosition().Timestamp.Time().Format(time.RFC3339))
-	}
-	if batch.Term() <= s.directoryTerm {
-		return nil
-	}
-	return fmt.Errorf("%w at %s, as when a copy of the cluster runs with the same --archive. If the cluster itself moved then, pass --prefer %s. "+
-		"To discard the events from offset %d to offset %d, pass --end-offset %[4]d", errMoved, s.movePosition, s.name, batch.FirstOffset(), s.last.EndOffset)
 }
 
 // skipThrough makes head the first batch after index.

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/backup"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -52,7 +54,7 @@ func openTarget(directory string) (_ *target, err error) {
 // outputNames are the entries that a restore creates in a data directory, apart from voterstore.UnfinishedFileName.
 var outputNames = []string{
 	voterstore.OriginFileName, voterstore.OriginFileName + vfs.TemporarySuffix, logstate.CheckpointFileName, logstate.CheckpointFileName + vfs.TemporarySuffix,
-	dedup.DirectoryName, voterstore.LogDirectoryName,
+	dedup.DirectoryName, voterstore.LogDirectoryName, backup.ManifestFileName,
 }
 
 // prepareDirectory leaves only voterstore.UnfinishedFileName in a directory that is empty, or has the output of a killed restore.
@@ -116,7 +118,7 @@ func (t *target) appendBatches(base event.LogPosition, segmentBytes int64, batch
 }
 
 // finish takes the state at the end of the log.
-func (t *target) finish(source, sibling event.ClusterID, state *logstate.Machine) error {
+func (t *target) finish(ctx context.Context, source event.ClusterID, state *logstate.Machine) error {
 	t.index.SealTable()
 	if err := t.maintainIndex(); err != nil {
 		return err
@@ -124,7 +126,9 @@ func (t *target) finish(source, sibling event.ClusterID, state *logstate.Machine
 	if err := logstate.WriteCheckpoint(vfs.OS, t.directory, event.ClusterID{}, state); err != nil {
 		return err
 	}
-	err := t.log.Finish(source, sibling)
+	// The manifest proves that a copy of this directory to another voter is complete.
+	facts := backup.LogFacts{LastIndex: state.LogPosition().Index, ExpectedIndex: state.LogPosition().Index}
+	err := t.log.Finish(source, func() error { return backup.AddManifest(ctx, t.directory, facts, voterstore.UnfinishedFileName) })
 	t.isFinished = err == nil
 	return err
 }

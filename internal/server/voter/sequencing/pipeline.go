@@ -62,6 +62,8 @@ type Config struct {
 	GetFeatureLevel func() wire.FeatureLevel
 	// FindPartitionCount is as in event.UnencodedBatch. It applies from feature level 4.
 	FindPartitionCount func(topic string) int
+	// GetAppendRefusal, unless nil, may return an error with which a leader refuses every append. It must not block.
+	GetAppendRefusal func() error
 	// Propose appends a batch to the replicated log. It returns false only if the voter no
 	// longer leads the batch's term; the batch then exists nowhere. It may call the Pipeline.
 	Propose func(event.Batch) bool
@@ -157,6 +159,9 @@ func (p *Pipeline) Append(request event.Append, deadline time.Time, callback ser
 // AppendInChain implements chain.Appender.
 func (p *Pipeline) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
 	err := p.inbox.checkAdmission(position)
+	if err == nil {
+		err = p.applyRefusal(position)
+	}
 	if err == nil {
 		err = p.applyFeatureLevel(&request, position)
 	}

@@ -1,0 +1,196 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
+)
+
+var successorID = event.ClusterID{2}
+
+func newTestArchiver(store *memoryStore, voter *memoryVoter, name string, voterNames ...string) *Archiver {
+	return NewArchiver(Config{Store: store, Voter: voter, Name: name, VoterNames: voterNames, Logger: slog.New(slog.DiscardHandler)})
+}
+
+// startLeader runs the loops of the only voter of clusterID, until the returned function is called or the test ends.
+func startLeader(t *testing.T, store *memoryStore, voter *memoryVoter, clusterID event.ClusterID) (*Archiver, context.CancelFunc) {
+	voter.clusterID, voter.leadership = &clusterID, service.Leadership{Leader: "a", HasQuorum: true}
+	archiver := newTestArchiver(store, voter, "a", "a")
+	segmenttest.RequireNoError(t, archiver.registerVoter(t.Context()))
+	ctx, cancel := context.WithCancel(t.Context())
+	for _, run := range []func(context.Context){archiver.runManifestUpdates, archiver.runSuccessorSearch, archiver.runSuccessorRecording} {
+		go run(ctx)
+	}
+	time.Sleep(time.Second)
+	return archiver, cancel
+}
+
+func newRestoredVoter(lineage Lineage) *memoryVoter {
+	voter := &memoryVoter{}
+	voter.state.Store(lineageKey, lineage.BuildWrite().Value)
+	return voter
+}
+
+func readTestManifest(t *testing.T, store *memoryStore, clusterID event.ClusterID) (Manifest, error) {
+	return NewReader(store, time.Minute).ReadManifest(t.Context(), clusterID)
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("the error is %v, expected one with %q", err, expected)
+	}
+}
+
+func TestFirstManifestNeedsAStoreThatAMajorityShares(t *testing.T) {
+	store := &memoryStore{}
+	requireErrorText(t, newTestArchiver(store, &memoryVoter{}, "a", "a", "b", "c").probeArchive(t.Context(), Record{}), "b, c have not written")
+	if _, err := readTestManifest(t, store, testClusterID); !errors.Is(err, ErrDamaged) {
+		t.Errorf("in the directory of one voter, ReadManifest returned %v", err)
+	}
+	segmenttest.RequireNoError(t, newTestArchiver(store, &memoryVoter{}, "b", "a", "b", "c").probeArchive(t.Context(), Record{}))
+	_, err := readTestManifest(t, store, testClusterID)
+	segmenttest.RequireNoError(t, err)
+}
+
+func TestManifestAppearsAtLevel4AndFollowsUploads(t *testing.T) {
+	archiver, store, voter, objects := buildRecordedArchive(t, 3)
+	voter.isUpgrading = true
+	segmenttest.RequireNoError(t, archiver.probeArchive(t.Context(), voter.record))
+	if _, exists := store.objects.Load(getManifestKey(testClusterID)); exists {
+		t.Error("a manifest was written at feature level 3, where an uploader may not update it")
+	}
+	voter.isUpgrading = false
+	segmenttest.RequireNoError(t, archiver.probeArchive(t.Context(), voter.record))
+	if manifest, err := readTestManifest(t, store, testClusterID); err != nil || manifest.LastObject.Key != objects[2].GetKey() {
+		t.Errorf("ReadManifest returned %+v and %v", manifest, err)
+	}
+	voter.log = segmenttest.ExtendLog(voter.log, 1, 10, 0)
+	segmenttest.RequireNoError(t, archiver.UploadRemainder(t.Context(), segmenttest.GetLogPosition(voter.log)))
+	// The record lacks that upload, and must not lower the end.
+	segmenttest.RequireNoError(t, newTestArchiver(store, voter, "a", "a").updateManifest(t.Context()))
+	if manifest, err := readTestManifest(t, store, testClusterID); err != nil || int(manifest.LastObject.EndIndex) != len(voter.log) {
+		t.Errorf("after an upload, ReadManifest returned %+v and %v", manifest, err)
+	}
+}
+
+func TestVoterNeitherUploadsNorRemovesWithoutTheManifest(t *testing.T) {
+	archiver, store, voter, objects := buildRecordedArchive(t, 3)
+	voter.log, voter.removableIndex = segmenttest.ExtendLog(voter.log, 1, 10, 0), objects[1].End.Index
+	store.objects.Store(getManifestKey(testClusterID), formatManifest([]byte(`{"version": 2}`)))
+	store.afterPut = func(key string) { t.Errorf("%s was written", key) }
+	for _, err := range []error{archiver.UploadRemainder(t.Context(), segmenttest.GetLogPosition(voter.log)), archiver.removeArchivedPrefix(t.Context(), voter.record)} {
+		if !errors.Is(err, wire.ErrUnsupportedFormat) || voter.base.Index > 0 {
+			t.Errorf("the error is %v, and the base %d", err, voter.base.Index)
+		}
+	}
+}
+
+func TestEveryChangedByteOfAManifestIsDamage(t *testing.T) {
+	archiver, store, voter, _ := buildRecordedArchive(t, 1)
+	segmenttest.RequireNoError(t, archiver.probeArchive(t.Context(), voter.record))
+	stored, _ := store.objects.Load(getManifestKey(testClusterID))
+	contents := stored.([]byte)
+	if _, err := decodeManifest(contents, successorID); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the manifest of another cluster returned %v", err)
+	}
+	for position := range contents {
+		contents[position]++
+		if _, err := decodeManifest(contents, testClusterID); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("a change of byte %d returned %v", position, err)
+		}
+		contents[position]--
+	}
+	contents[0]++
+	segmenttest.RequireNoError(t, archiver.probeArchive(t.Context(), voter.record))
+	_, err := readTestManifest(t, store, testClusterID)
+	segmenttest.RequireNoError(t, err)
+}
+
+func TestNewClusterIsRefusedBesideAnotherOne(t *testing.T) {
+	segmenttest.RequireNoError(t, newTestArchiver(&memoryStore{}, &memoryVoter{}, "a", "a").CheckNewCluster(t.Context(), false))
+	withObjects, _, _ := buildArchive(t, segmenttest.ExtendLog(nil, 1, 1, 0), 1)
+	withManifest := &memoryStore{}
+	withManifest.objects.Store(getManifestKey(testClusterID), []byte("damaged"))
+	for _, store := range []*memoryStore{withObjects, withManifest} {
+		for _, voter := range []*memoryVoter{{}, newRestoredVoter(Lineage{ParentID: testClusterID})} {
+			archiver := newTestArchiver(store, voter, "a", "a")
+			requireErrorText(t, archiver.CheckNewCluster(t.Context(), false), "--share-archive")
+			segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), true))
+			requireErrorText(t, archiver.CheckSuccessor(t.Context(), Lineage{ParentID: testClusterID}), "--supersede")
+			segmenttest.RequireNoError(t, archiver.CheckSuccessor(t.Context(), Lineage{ParentID: successorID}))
+		}
+		rehearsal := newRestoredVoter(Lineage{ParentID: testClusterID, Purpose: PurposeRehearsal})
+		segmenttest.RequireNoError(t, newTestArchiver(store, rehearsal, "a", "a").CheckNewCluster(t.Context(), false))
+	}
+}
+
+func TestIdleParentThatIsRunningCannotBeSuperseded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &memoryStore{}
+		_, stopParent := startLeader(t, store, &memoryVoter{}, testClusterID)
+		successor := newTestArchiver(store, newRestoredVoter(Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}), "a", "a")
+		requireErrorText(t, successor.CheckNewCluster(t.Context(), false), "that cluster is running")
+		stopParent()
+		segmenttest.RequireNoError(t, successor.CheckNewCluster(t.Context(), false))
+		startTime := time.Now()
+		if err := successor.CheckNewCluster(t.Context(), false); err != nil || time.Since(startTime) > 0 {
+			t.Errorf("with an old manifest, CheckNewCluster returned %v after %s", err, time.Since(startTime))
+		}
+	})
+}
+
+func TestSupersededParentRefusesAppendsUntilItIsResumed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, parentVoter := &memoryStore{}, &memoryVoter{}
+		parent, stopParent := startLeader(t, store, parentVoter, testClusterID)
+		startLeader(t, store, newRestoredVoter(Lineage{ParentID: testClusterID, Purpose: PurposeRehearsal}), event.ClusterID{3})
+		// A fork inherits its parent's lineage.
+		inherited := Lineage{ClusterID: event.ClusterID{4}, ParentID: testClusterID, Purpose: PurposeSupersede}
+		startLeader(t, store, newRestoredVoter(inherited), event.ClusterID{5})
+		time.Sleep(maxManifestInterval)
+		segmenttest.RequireNoError(t, parent.GetAppendRefusal())
+
+		startLeader(t, store, newRestoredVoter(Lineage{ParentID: testClusterID, ForkOffset: 7, Purpose: PurposeSupersede}), successorID)
+		time.Sleep(maxManifestInterval)
+		if manifest, err := readTestManifest(t, store, successorID); err != nil || manifest.ParentID != testClusterID.String() || manifest.ForkOffset != 7 {
+			t.Errorf("the successor's manifest is %+v, with the error %v", manifest, err)
+		}
+		requireErrorText(t, parent.GetAppendRefusal(), "--superseded-by "+successorID.String())
+
+		// The replicated state keeps the refusal without the archive.
+		stopParent()
+		restarted := newTestArchiver(&memoryStore{}, parentVoter, "a", "a")
+		if restarted.FindSuccessors(t.Context(), testClusterID); !errors.Is(restarted.GetAppendRefusal(), problem.Superseded) {
+			t.Errorf("after a restart, GetAppendRefusal returned %v", restarted.GetAppendRefusal())
+		}
+		requireErrorText(t, parent.OverrideSuccessor(t.Context(), event.ClusterID{3}), "is superseded by "+successorID.String())
+		segmenttest.RequireNoError(t, parent.OverrideSuccessor(t.Context(), successorID))
+		parent.FindSuccessors(t.Context(), testClusterID)
+		segmenttest.RequireNoError(t, parent.GetAppendRefusal())
+
+		// The override covers no later successor.
+		startLeader(t, store, newRestoredVoter(Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}), event.ClusterID{6})
+		parent.FindSuccessors(t.Context(), testClusterID)
+		requireErrorText(t, parent.GetAppendRefusal(), event.ClusterID{6}.String())
+	})
+}
+
+func FuzzDecodeLineage(f *testing.F) {
+	f.Add(Lineage{ParentID: testClusterID, ForkOffset: 7, Purpose: PurposeSupersede}.BuildWrite().Value)
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if decoded, err := decodeLineage(value); err == nil && string(decoded.BuildWrite().Value) != string(value) {
+			t.Fatalf("%x decodes as %+v", value, decoded)
+		}
+	})
+}

@@ -1,0 +1,154 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// The replicated state has a key successorKeyPrefix + "PARENT/SUCCESSOR" for each successor that the parent has found in the archive,
+// so that it refuses appends also after a restart during an outage of the archive.
+const (
+	successorKeyPrefix  = "archive/successor/"
+	successorActive     = "active"
+	successorOverridden = "overridden"
+)
+
+// succession is what one voter knows about the clusters that supersede its own.
+type succession struct {
+	// mutex serializes updateRefusal, and guards listedIDs, which the archive has named.
+	mutex     sync.Mutex
+	listedIDs []string
+	// refusal, unless nil, is the answer to every append.
+	refusal atomic.Pointer[error]
+}
+
+func getSuccessorDirectory(parentID event.ClusterID) string {
+	return path.Join(parentID.String(), "successors")
+}
+
+// RecordSuccession states that w.ClusterID supersedes cluster parentID.
+func (w Writer) RecordSuccession(ctx context.Context, parentID event.ClusterID) error {
+	key := path.Join(getSuccessorDirectory(parentID), w.ClusterID.String())
+	return w.putText(ctx, key, fmt.Sprintf("cluster %s supersedes cluster %s\n", w.ClusterID, parentID))
+}
+
+// GetAppendRefusal returns the error for appends to a superseded cluster, or else nil. It never blocks.
+func (a *Archiver) GetAppendRefusal() error {
+	if refusal := a.succession.refusal.Load(); refusal != nil {
+		return *refusal
+	}
+	return nil
+}
+
+// FindSuccessors reads the archive's records about cluster clusterID, this voter's own, and updates GetAppendRefusal.
+// It gives up after successorListingTimeout, because an outage of the archive must not stop appends.
+func (a *Archiver) FindSuccessors(ctx context.Context, clusterID event.ClusterID) {
+	ctx, cancel := context.WithTimeout(ctx, successorListingTimeout)
+	defer cancel()
+	// probeArchive reports an outage.
+	_ = runUntilDone(ctx, func() error { return a.listSuccessors(context.WithoutCancel(ctx), clusterID) })
+	a.updateRefusal()
+}
+
+// listSuccessors outlasts FindSuccessors, so that the answer of a slow store counts too. Only one call runs at a time.
+func (a *Archiver) listSuccessors(ctx context.Context, clusterID event.ClusterID) error {
+	if a.isListingSuccessors.Swap(true) {
+		return nil
+	}
+	defer a.isListingSuccessors.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	return a.config.Store.ListKeys(ctx, getSuccessorDirectory(clusterID), func(key string) {
+		a.succession.mutex.Lock()
+		defer a.succession.mutex.Unlock()
+		if id, err := event.ParseClusterID(path.Base(key)); err == nil && !slices.Contains(a.succession.listedIDs, id.String()) {
+			a.succession.listedIDs = append(a.succession.listedIDs, id.String())
+		}
+	})
+}
+
+func (a *Archiver) getSuccessorKey(successorID string) string {
+	return successorKeyPrefix + a.voter.GetClusterID().String() + "/" + successorID
+}
+
+// listRecordedSuccessors reads the replicated state.
+func (a *Archiver) listRecordedSuccessors() (activeIDs, overriddenIDs []string) {
+	for _, entry := range a.voter.ListState(a.getSuccessorKey("")) {
+		if string(entry.Value) == successorOverridden {
+			overriddenIDs = append(overriddenIDs, path.Base(entry.Key))
+		} else {
+			activeIDs = append(activeIDs, path.Base(entry.Key))
+		}
+	}
+	return activeIDs, overriddenIDs
+}
+
+// updateRefusal returns the successors that no operator has overridden, and those of them that the replicated state lacks.
+func (a *Archiver) updateRefusal() (activeIDs, unrecordedIDs []string) {
+	s := &a.succession
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	activeIDs, overriddenIDs := a.listRecordedSuccessors()
+	for _, id := range s.listedIDs {
+		if !slices.Contains(activeIDs, id) && !slices.Contains(overriddenIDs, id) {
+			unrecordedIDs = append(unrecordedIDs, id)
+		}
+	}
+	if activeIDs = append(activeIDs, unrecordedIDs...); len(activeIDs) == 0 {
+		s.refusal.Store(nil)
+		return nil, nil
+	}
+	refusal := problem.Errorf(problem.Superseded, "this cluster refuses appends, because cluster %s has superseded it; send them there, and stop these voters. "+
+		"If that was a mistake, stop that cluster and run `quorlog cluster resume --superseded-by %[1]s`", activeIDs[0])
+	if s.refusal.Swap(&refusal) == nil {
+		a.config.Logger.Warn("another cluster has superseded this one, so it refuses appends", "successor", activeIDs[0])
+	}
+	return activeIDs, unrecordedIDs
+}
+
+func (a *Archiver) runSuccessorSearch(ctx context.Context) {
+	for delay := pollInterval; notify.Sleep(ctx, delay); {
+		if clusterID := a.voter.GetClusterID(); !clusterID.IsZero() {
+			a.FindSuccessors(ctx, clusterID)
+			delay = a.config.getManifestInterval()
+		}
+	}
+}
+
+// runSuccessorRecording follows the replicated state, and adds what this voter has found in the archive.
+func (a *Archiver) runSuccessorRecording(ctx context.Context) {
+	for notify.Sleep(ctx, statePollInterval) {
+		if _, unrecordedIDs := a.updateRefusal(); len(unrecordedIDs) > 0 && a.voter.GetLeadership().HasQuorum {
+			key := a.getSuccessorKey(unrecordedIDs[0])
+			// The condition keeps an override. After any error, the next iteration repeats the write if it is still needed.
+			_, _ = a.voter.WriteState(ctx, service.StateWrite{Key: key, Value: []byte(successorActive), Condition: event.StateCondition{Key: key}})
+		}
+	}
+}
+
+// OverrideSuccessor makes this cluster accept appends although cluster successorID has superseded it.
+func (a *Archiver) OverrideSuccessor(ctx context.Context, successorID event.ClusterID) error {
+	a.FindSuccessors(ctx, a.voter.GetClusterID())
+	activeIDs, _ := a.updateRefusal()
+	_, overriddenIDs := a.listRecordedSuccessors()
+	switch id := successorID.String(); {
+	case slices.Contains(activeIDs, id) || slices.Contains(overriddenIDs, id):
+	case len(activeIDs) == 0:
+		return problem.Errorf(problem.InvalidRequest, "no cluster supersedes cluster %s; check --servers", a.voter.GetClusterID())
+	default:
+		return problem.Errorf(problem.InvalidRequest, "--superseded-by is %s, and this cluster is superseded by %s", id, strings.Join(activeIDs, " and "))
+	}
+	_, err := a.voter.WriteState(ctx, service.StateWrite{Key: a.getSuccessorKey(successorID.String()), Value: []byte(successorOverridden)})
+	a.updateRefusal()
+	return err
+}
