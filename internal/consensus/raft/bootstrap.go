@@ -74,7 +74,8 @@ func (r *Replica) admitCluster(message *Message) bool {
 		return isInitialVoter
 	}
 	r.recordEstablishedPeer(message)
-	isInvited := message.Kind == KindInvitation && message.Flags.Has(FlagLagging) && !r.isForeignTo(message.ClusterID)
+	isInvited := message.Kind == KindInvitation && message.Flags.Has(FlagLagging) && !r.isForeignTo(message.ClusterID) &&
+		cmp.Or(r.bootstrap.pinnedID, message.ClusterID) == message.ClusterID
 	if !isInitialVoter && !isInvited && !r.mayJoin(message.ClusterID) {
 		return false
 	}

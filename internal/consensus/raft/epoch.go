@@ -112,12 +112,13 @@ func (r *Replica) adoptInitialEpoch(epoch Epoch) {
 	}
 }
 
-// inheritEpoch takes the epoch of the first trusted peer that a recovering process hears. The write precedes
+// inheritEpoch takes the epoch of the first trusted peer that a recovering process hears, and of trusted reports. The write precedes
 // those of that peer's batches and incarnations, so a directory that receives them in a clone has the clone's epoch.
 func (r *Replica) inheritEpoch(message *Message) {
 	r.adoptInitialEpoch(message.Epoch)
-	if p := &r.epochProof; !p.hasInherited && !r.isFenced() && message.Flags.Has(FlagTrusted) && message.Epoch > firstEpoch {
-		p.hasInherited = true
+	isSource := message.Flags.Has(FlagTrusted) && (!r.epochProof.hasInherited || message.Kind == KindFenceReply)
+	if isSource && !r.isFenced() && message.Epoch != 0 && message.Epoch != r.state.Epochs.Current {
+		r.epochProof.hasInherited = true
 		r.setEpoch(message.Epoch)
 		r.persistState()
 	}

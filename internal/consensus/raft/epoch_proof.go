@@ -83,8 +83,8 @@ func (r *Replica) countDenials(predicate func(Flags) bool) int {
 }
 
 // mayLeaveEpoch reports whether a directory that a trusted majority denies can continue as an empty one does, with its log.
-// That log must be behind a committed batch, so that it never wins against the log of an intact voter.
+// That log must end with or behind a committed batch, so that it never wins against the log of an intact voter.
 func (r *Replica) mayLeaveEpoch(reply *Message) bool {
 	isTrusted := func(flags Flags) bool { return flags.Has(FlagTrusted) }
-	return isTrusted(reply.Flags) && reply.Epoch != 0 && r.countDenials(isTrusted) >= r.majority && r.log.getLast().IsBehind(reply.Commit)
+	return isTrusted(reply.Flags) && reply.Epoch != 0 && r.countDenials(isTrusted) >= r.majority && yieldsTo(r.log.getLast(), reply.Commit)
 }

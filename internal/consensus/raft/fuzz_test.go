@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"encoding/hex"
 	"reflect"
 	"slices"
 	"testing"
@@ -79,6 +80,28 @@ func FuzzDecodeForwardedAppend(f *testing.F) {
 	sample := buildSampleMessage()
 	sample.Kind, sample.Peer, sample.End = KindForwardedAppend, 2, sample.Last
 	fuzzCodec(f, sample, encodeMessage, decodeMessage)
+}
+
+func FuzzDecodeInvitation(f *testing.F) {
+	sample := Message{Kind: KindInvitation, Flags: FlagVerified | FlagLagging, Epoch: 9, KnownEpochs: []Epoch{11, 9}, DirectoryID: 13, Address: "f:7400"}
+	fuzzCodec(f, sample, encodeMessage, decodeMessage)
+}
+
+func TestVersion3EncodingIsThatOfItsRelease(t *testing.T) {
+	const released = "06010405000000000000000100000000000000000000000000000001030000000000000006613a373430300000000000000000000000000000000000" +
+		"00000000000000000000000000ac02050000000000000006653a37343030038188030303f709aca943c30c86001e0202a9d38e20645787ee00140607" +
+		"090802ff010128061f58ac26453f000a"
+	message := buildSampleMessage()
+	message.Kind, message.Batches, message.Epoch, message.KnownEpochs = KindFenceReply, nil, 9, []Epoch{9}
+	message.Flags |= FlagSuperseded | FlagForwarding | FlagVerified | FlagLearner
+	var encoder wire.Encoder
+	message.Encode(&encoder, wire.Version3)
+	if actual := hex.EncodeToString(encoder.Buffer); actual != released {
+		t.Errorf("the encoding is %s, expected %s", actual, released)
+	}
+	if decoded, err := DecodeMessage(encoder.Buffer, wire.Version3); err != nil || decoded.Vector != message.Vector || decoded.Epoch != 0 {
+		t.Errorf("DecodeMessage returned %+v and error %v, expected the vector and no epoch", decoded, err)
+	}
 }
 
 func FuzzDecodeHardState(f *testing.F) { fuzzCodec(f, sampleState, encodeState, decodeState) }

@@ -102,7 +102,7 @@ func (r *Replica) handleSupersession(higher Incarnation) {
 	isLater := higher.Number > stored.Number && (r.phase == PhaseAsking || r.phase == PhaseVerified)
 	r.state.IsSuperseded = r.state.IsSuperseded || isLater || higher.Address != r.config.Address
 	r.state.HasLostData = r.state.HasLostData || higher.GetGeneration() > stored.GetGeneration()
-	r.recovery.isIntact = false
+	r.recovery.isIntact, r.recovery.isAttested = false, false
 	if r.phase == PhaseAsking {
 		r.persistState()
 		return

@@ -49,7 +49,7 @@ func (r *Replica) handleInvitation(invitation *Message) {
 	if isAddressed && !r.isEpochConfirmed() && slices.Contains(invitation.KnownEpochs, r.state.Epochs.Current) {
 		r.confirmEpoch()
 	}
-	if isAddressed && r.isEpochConfirmed() && r.observeSender(invitation) && invitation.Flags.Has(FlagLagging) {
+	if isAddressed && r.isEpochConfirmed() && !r.isFenced() && r.observeSender(invitation) && invitation.Flags.Has(FlagLagging) {
 		r.learner.copyUntil = r.now.Add(PauseTimeout)
 	}
 	r.replyToProcess(invitation, Message{

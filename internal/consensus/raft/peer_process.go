@@ -15,29 +15,41 @@ type slotProcesses struct {
 }
 
 // StepUndialed processes a message from a process that no dial of its slot's address has reached. Such a sender may belong to
-// a clone or be one of two under a DNS name, so nothing is merged or counted. A reply tells it where its slot is.
+// a clone or be one of two under a DNS name, so only an operator's invitation is merged, and nothing is counted.
 func (r *Replica) StepUndialed(now clock.Instant, message *Message) {
 	r.advanceTime(now)
-	if !r.isAddressedToSelf(message) || message.Kind == KindForwardedAppend || r.stepInvitation(message) {
+	isAutomaticInvitation := message.Kind == KindInvitation && !message.Flags.Has(FlagLagging)
+	if !r.isAddressedToSelf(message) || message.Kind == KindForwardedAppend || !isAutomaticInvitation && r.stepInvitation(message) {
 		return
 	}
 	r.observeStatedAddress(message)
-	if message.ClusterID == r.state.ClusterID && message.Vector[message.From] == r.state.Vector[message.From] && message.Flags.Has(FlagOwner) {
-		r.observeOwner(message) // A dial may reach the other process.
-	}
+	known, stated := r.state.Vector[message.From], message.Vector[message.From]
 	switch {
-	case message.Kind == KindEpochQuery && message.ClusterID == r.state.ClusterID:
+	case message.Kind == KindBootstrap:
+		r.stateSlotAddress(message)
+	case message.ClusterID != r.state.ClusterID:
+	case message.Kind == KindEpochQuery:
 		r.handleEpochQuery(message)
-	case message.Kind != KindKeepalive && r.isTrusted() && (message.Kind == KindBootstrap || message.ClusterID == r.state.ClusterID):
-		r.replyToProcess(message, Message{Kind: KindKeepalive})
+	case stated.GetGeneration() < known.GetGeneration() || stated.Address != known.Address:
+		r.stateSlotAddress(message)
+	case stated == known && message.Flags.Has(FlagOwner):
+		r.observeOwner(message) // The dial may have reached a second process.
 	}
 }
 
-// observeStatedAddress lets a voter that missed the assignments of all its peers find them.
+// stateSlotAddress tells an empty or replaced directory that it is a learner. It ignores a KindKeepalive, which may be such a reply.
+func (r *Replica) stateSlotAddress(request *Message) {
+	if request.Kind != KindKeepalive && r.isTrusted() {
+		r.replyToProcess(request, Message{Kind: KindKeepalive})
+	}
+}
+
+// observeStatedAddress lets a voter that missed the assignments of all its peers find them. One with a leader learns of assignments from that.
 func (r *Replica) observeStatedAddress(message *Message) {
 	known, stated := r.state.Vector[message.From], message.Vector[message.From]
 	isSameCluster := message.Flags.Has(FlagEstablished) && (!r.state.IsEstablished || message.ClusterID == r.state.ClusterID)
-	if isSameCluster && known.isBefore(stated) && known.Address != stated.Address {
+	isNeeded := r.leading == nil && r.following.leader == NoVoter && !r.isInContact(message.From)
+	if isSameCluster && isNeeded && known.isBefore(stated) && known.Address != stated.Address {
 		r.processes[message.From].statedAddress = stated.Address
 		r.processes[message.From].statedAddressExpiresAt = r.now.Add(PauseTimeout)
 	}

@@ -27,7 +27,7 @@ type recovery struct {
 	resendAt clock.Instant
 	// isIntact is true from an operator's attestation until this voter learns of a higher incarnation of itself.
 	isIntact bool
-	// isAttested is true from an operator's attestation until this voter is verified.
+	// isAttested is the same, but stays true under an untrusted process's incarnation. It ends when this voter is verified.
 	isAttested bool
 	// confirmedVector holds the highest incarnations that trusted peers, or their owners, have stated to this process.
 	confirmedVector Vector

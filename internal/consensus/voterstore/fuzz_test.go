@@ -17,10 +17,10 @@ func FuzzDecodeStateRecord(f *testing.F) {
 }
 
 func FuzzDecodeMarker(f *testing.F) {
-	f.Add((&marker{1, 8, 9, 10, 2, 3, 11, 12, 4, 5, 6, 7}).encode(true))
+	f.Add(encodeSplitMarker())
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		if decoded, err := decodeMarker(contents); err == nil {
-			if repeated, err := decodeMarker(decoded.encode(len(contents)%2 == 0)); err != nil || repeated != decoded {
+		if decoded, err := decodeMarker(contents); err == nil && decoded.directoryHash != 0 {
+			if repeated, err := decodeMarker(decoded.encode()); err != nil || repeated != decoded {
 				t.Fatalf("%+v decodes as %+v, %v", decoded, repeated, err)
 			}
 		}

@@ -1,7 +1,6 @@
 package voterstore
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -45,31 +44,20 @@ type marker struct {
 //	version u8 | boot hash u64 | identity u64 | next identity u64 |
 //	state counter u64 | log counter u64 | log position index u64 | log position checksum u64 |
 //	directory hash u64 | cluster hash u64 | incarnation number u64 | state hash u64 | next state hash u64
-//
-// With isSplit, the last line is in a second frame, after the XXH3 of the first payload. Release v0.1.0 reads and overwrites
-// only such a first frame, so the second counts only beside the payload that it names.
-func (m *marker) encode(isSplit bool) []byte {
+func (m *marker) encode() []byte {
 	encoder := wire.Encoder{Buffer: make([]byte, 0, 104)}
 	encoder.PutUint8(markerVersion)
-	for _, value := range []uint64{m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.logPositionIndex), uint64(m.logPositionChecksum)} {
+	for _, value := range []uint64{
+		m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.logPositionIndex), uint64(m.logPositionChecksum),
+		m.directoryHash, m.clusterHash, m.incarnationNumber, m.stateHash, m.nextStateHash,
+	} {
 		encoder.PutUint64(value)
 	}
-	if m.directoryHash == 0 {
-		return vfs.EncodeChecksummed(encoder.Buffer)
-	}
-	var firstFrame []byte
-	if isSplit {
-		firstHash := xxh3.Hash(encoder.Buffer)
-		firstFrame, encoder.Buffer = vfs.EncodeChecksummed(encoder.Buffer), encoder.Buffer[:0]
-		encoder.PutUint64(firstHash)
-	}
-	for _, value := range []uint64{m.directoryHash, m.clusterHash, m.incarnationNumber, m.stateHash, m.nextStateHash} {
-		encoder.PutUint64(value)
-	}
-	return append(firstFrame, vfs.EncodeChecksummed(encoder.Buffer)...)
+	return vfs.EncodeChecksummed(encoder.Buffer)
 }
 
-// decodeMarker also reads the marker of release v0.1.0, which is the first frame of a split one.
+// decodeMarker also reads the marker of v0.1.0, which lacks the last line, and the split one that v0.3.0 wrote at feature level 1.
+// That has the last line in a second frame, after the XXH3 of the first payload.
 func decodeMarker(contents []byte) (marker, error) {
 	payload, err := vfs.DecodeChecksummed(contents)
 	if err != nil {
@@ -110,8 +98,6 @@ type markerFile struct {
 	// current is the stored marker if isValid, and otherwise zero.
 	current marker
 	isValid bool
-	// isSplit is the argument of marker.encode.
-	isSplit bool
 	// isRemoved is true while the file is known not to exist.
 	isRemoved bool
 }
@@ -139,7 +125,7 @@ func (f *markerFile) load(isStale func(marker) bool) error {
 	}
 	if stored, err := decodeMarker(contents); err == nil && stored.bootHash == f.bootHash &&
 		cmp.Or(stored.directoryHash, f.directoryHash) == f.directoryHash && !isStale(stored) {
-		f.current, f.isValid, f.isSplit = stored, true, !bytes.HasPrefix(contents, stored.encode(false)) || stored.directoryHash == 0
+		f.current, f.isValid = stored, true
 	}
 	return nil
 }
@@ -151,7 +137,7 @@ func (f *markerFile) write(updated marker) error {
 	if f.isValid && updated == f.current && f.file != nil {
 		return nil
 	}
-	contents := updated.encode(f.isSplit)
+	contents := updated.encode()
 	if f.file == nil {
 		f.isRemoved = false
 		err := f.fileSystem.MkdirAll(filepath.Dir(f.path))
@@ -167,22 +153,6 @@ func (f *markerFile) write(updated marker) error {
 	f.current, f.isValid = updated, true
 	_, err := f.file.WriteAt(contents, 0)
 	return vfs.WrapWriteFailure(err)
-}
-
-// SetMarkerFormat selects the form of the marker that every release reads which can run at level, the feature level of the
-// committed log. v0.2.0 takes a split marker for one of v0.1.0, and then detects fewer losses.
-func (s *Store) SetMarkerFormat(level wire.FeatureLevel) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	f, isSplit := s.marker, level < wire.FeatureLevel2
-	if f.isSplit == isSplit {
-		return nil
-	}
-	if f.isSplit = isSplit; s.failure != nil || !f.isValid || f.file == nil {
-		return nil
-	}
-	_, err := f.file.WriteAt(f.current.encode(isSplit), 0)
-	return err
 }
 
 // RecreateMarker writes the freshness marker again if its file was deleted, as systemd-logind does at a logout.
@@ -205,7 +175,7 @@ func (s *Store) RecreateMarker() error {
 	if err := f.fileSystem.MkdirAll(filepath.Dir(f.path)); err != nil {
 		return err
 	}
-	contents := f.current.encode(f.isSplit)
+	contents := f.current.encode()
 	file, err := openOrCreateFile(f.fileSystem, f.path, int64(len(contents)))
 	if err != nil {
 		return err

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -23,12 +25,18 @@ func encodeReleasedMarker(fields ...uint64) []byte {
 	return vfs.EncodeChecksummed(encoder.Buffer)
 }
 
+func encodeSplitMarker() []byte {
+	first, second := encodeReleasedMarker(1, 2, 3, 4, 5, 6, 7), wire.Encoder{}
+	payload, _ := vfs.DecodeChecksummed(first)
+	for _, field := range []uint64{xxh3.Hash(payload), 8, 9, 10, 11, 12} {
+		second.PutUint64(field)
+	}
+	return append(first, vfs.EncodeChecksummed(second.Buffer)...)
+}
+
 func TestMarkerIsCompatibleWithEarlierReleases(t *testing.T) {
 	current := marker{1, 8, 9, 10, 2, 3, 11, 12, 4, 5, 6, 7}
-	if !bytes.HasPrefix(current.encode(true), encodeReleasedMarker(1, 2, 3, 4, 5, 6, 7)) {
-		t.Fatal("the first frame is not a marker of v0.1.0")
-	}
-	if !bytes.Equal(current.encode(false), encodeReleasedMarker(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)) {
+	if !bytes.Equal(current.encode(), encodeReleasedMarker(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)) {
 		t.Fatal("the single frame is not a marker of v0.2.0")
 	}
 	for _, test := range []struct {
@@ -40,23 +48,9 @@ func TestMarkerIsCompatibleWithEarlierReleases(t *testing.T) {
 		{"v0.1.0", encodeReleasedMarker(1, 2, 3, 40, 5, 6, 7), marker{bootHash: 1, identity: 2, nextIdentity: 3, stateCounter: 40, logCounter: 5, logPositionIndex: 6, logPositionChecksum: 7}},
 		{"v0.2.0", encodeReleasedMarker(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 110, 120), marker{1, 8, 9, 10, 2, 3, 110, 120, 4, 5, 6, 7}},
 	} {
-		overwritten := slices.Concat(test.written, current.encode(true)[len(test.written):])
+		overwritten := slices.Concat(test.written, encodeSplitMarker()[len(test.written):])
 		if decoded, err := decodeMarker(overwritten); err != nil || decoded != test.expected {
 			t.Errorf("after a write by release %s the marker is %+v, %v, expected %+v", test.release, decoded, err, test.expected)
-		}
-	}
-}
-
-func TestMarkerIsSplitOnlyAtTheFirstFeatureLevel(t *testing.T) {
-	host, store := startVoter(t, nil)
-	for _, level := range []wire.FeatureLevel{wire.FeatureLevel1, wire.FeatureLevel2} {
-		RequireNoError(t, store.SetMarkerFormat(level))
-		// A restart keeps the form until the level is known.
-		restarted := host.clone()
-		restarted.openStore(t, raft.FreshnessProven)
-		payload, err := vfs.ReadChecksummedFile(restarted.runtime, store.marker.path)
-		if isSplit := len(payload) == 1+7*8; err != nil || isSplit != (level == wire.FeatureLevel1) {
-			t.Errorf("at level %d the first frame has %d bytes, with error %v", level, len(payload), err)
 		}
 	}
 }

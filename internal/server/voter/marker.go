@@ -15,9 +15,6 @@ func (s *storage) maintainMarker(ctx context.Context) error {
 	for hasFailed := false; ctx.Err() == nil; {
 		notify.Sleep(ctx, markerCheckInterval) // The last check follows the end of ctx.
 		err := s.store.RecreateMarker()
-		if health := s.consensus.features.getHealth(); err == nil && !health.IsFeatureLevelUnknown {
-			err = s.store.SetMarkerFormat(health.FeatureLevel)
-		}
 		if err != nil && !hasFailed {
 			s.consensus.logger.Warn("the freshness marker cannot be written again, so a restart may count as a reboot; check --runtime-dir", "error", err)
 		}

@@ -181,6 +181,19 @@ func TestReplacedDirectoryAtTheSlotAddressNeedsANewGeneration(t *testing.T) {
 	})
 }
 
+func TestAssignmentIsOnlyForTheDirectoryThatItNames(t *testing.T) {
+	runScript(t, func(s *script) {
+		replacement := s.e.replaceMachine()
+		assignment := s.holdAssignment(replacement)
+		replacement.wipeDisk()
+		s.a.proposeAssignment(assignment)
+		s.runFor(raft.PauseTimeout)
+		replacement.start()
+		s.waitForVerification(replacement)
+		s.expectTrue(replacement.summary.Generation == 2, "the second directory has generation 2")
+	})
+}
+
 func TestUncommittedAssignmentGivesNoGeneration(t *testing.T) {
 	runScript(t, func(s *script) {
 		replacement := s.e.replaceMachine()

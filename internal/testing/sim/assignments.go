@@ -100,10 +100,11 @@ func (v *voter) isInviting(slot raft.VoterID) bool {
 	return v.isRunning && v.summary.Leader == v.id && v.assigner.invitedTerms[slot] == v.summary.Term
 }
 
-// isBeingAssigned reports whether an assignment may yet take the slot from its owner. That counts as a lost disk.
+// isBeingAssigned reports whether a higher generation may yet take the slot from this directory. That counts as a lost disk.
 func (v *voter) isBeingAssigned() bool {
 	c := v.cluster
-	return c.checker.hasPendingProposal(v.id) || slices.ContainsFunc(c.machines, func(leader *voter) bool { return leader.isInviting(v.id) })
+	return c.checker.hasPendingProposal(v.id) || v.disk.state.Vector[v.id].GetGeneration() < c.checker.assignments.storedGenerations[v.id] ||
+		slices.ContainsFunc(c.machines, func(leader *voter) bool { return leader.isInviting(v.id) })
 }
 
 // findSlotAddress returns the address of the highest generation that a running voter lists, or "".

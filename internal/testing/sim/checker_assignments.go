@@ -18,7 +18,9 @@ type assignmentTrace struct {
 	pending []assignmentProposal
 	// generations has each slot's highest generation that took it from an owner.
 	generations [raft.MaxVoters]raft.Generation
-	// replacementCount counts those assignments.
+	// storedGenerations has the highest that a directory has stored, also one that it took by itself below wire.FeatureLevel4.
+	storedGenerations [raft.MaxVoters]raft.Generation
+	// replacementCount counts the assignments that took a slot from an owner.
 	replacementCount int
 }
 
@@ -104,6 +106,7 @@ func (k *checker) applyAssignment(index event.Index, assignment raft.Assignment)
 // checkIncarnation precedes the write of state. A directory with an epoch takes a generation only from a committed assignment that names it.
 func (k *checker) checkIncarnation(v *voter, state *raft.HardState) {
 	own, stored := state.Vector[v.id], v.disk.state.Vector[v.id]
+	k.assignments.storedGenerations[v.id] = max(k.assignments.storedGenerations[v.id], own.GetGeneration())
 	isKept := own.GetGeneration() == stored.GetGeneration() && own.Address == stored.Address && stored.Nonce != 0
 	if state.Epochs.Current == 0 || own.Nonce == 0 || isKept {
 		return

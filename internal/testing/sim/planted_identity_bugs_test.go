@@ -44,7 +44,7 @@ var plantedIdentityBugs = []plantedBug{
 	{"attestation-confirms-the-epoch", "consensus/raft/recovery.go",
 		"r.recovery.isIntact, r.recovery.isAttested = true, true", "r.recovery.isIntact, r.recovery.isAttested, r.epochProof.isConfirmed = true, true, true"},
 	{"denied-log-that-is-ahead-leaves-its-epoch", "consensus/raft/epoch_proof.go",
-		" && r.log.getLast().IsBehind(reply.Commit)", ""},
+		" && yieldsTo(r.log.getLast(), reply.Commit)", ""},
 }
 
 // plantedAvailabilityBugs break no promise, so each names the script that must fail.
