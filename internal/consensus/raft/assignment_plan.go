@@ -71,8 +71,8 @@ func (r *Replica) PlanAssignment(slot VoterID) AssignmentPlan {
 		state = r.checkInvitedProcess(slot, hasReply)
 	case slot == r.config.Self && !r.isRecorded(slot):
 		return r.buildPlan(slot, generation, r.config.DirectoryID, r.config.Address)
-	case !hasReply || !reply.flags.Has(FlagGranted) || reply.address != incarnation.Address || reply.incarnation != incarnation:
-	case reply.flags.Has(FlagVerified) && !r.isRecorded(slot):
+	case !hasReply || !reply.flags.Has(FlagGranted) || reply.address != incarnation.Address || reply.incarnation.isBefore(incarnation):
+	case reply.flags.Has(FlagVerified) && reply.incarnation == incarnation && !r.isRecorded(slot):
 		return r.buildPlan(slot, generation, reply.directoryID, reply.address)
 	case reply.flags.Has(FlagLearner) && r.isOwnerConnected(slot):
 		state = AssignmentOwnerConnected // Two processes under one DNS name would otherwise displace each other.

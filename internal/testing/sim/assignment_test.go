@@ -89,6 +89,19 @@ func TestLostDirectoryAtTheSlotAddressIsAssignedAutomatically(t *testing.T) {
 	}
 }
 
+func TestLearnerThatHeardOfAnAbandonedIncarnationIsAssigned(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.holdMatching(func(sent envelope) bool {
+			if stated := &sent.Vector[s.e.id]; sent.sender == s.d && sent.receiver == s.e && stated.Number == 1 {
+				stated.Number++
+			}
+			return false
+		})
+		s.e.restartWiped()
+		s.waitForVerification(s.e)
+	})
+}
+
 func TestCopyOfTheClusterElectsNoLeader(t *testing.T) {
 	for name, expected := range map[string]raft.WaitReason{"other addresses": raft.WaitReasonUnassignedAddress, "file copies": raft.WaitReasonLostMajority} {
 		t.Run(name, func(t *testing.T) {
