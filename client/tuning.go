@@ -49,6 +49,9 @@ const (
 // append sessions are therefore kept for moveDelays.
 var moveDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 4 * time.Second}
 
+// gatewayReturnDelays separate the attempts to move appends from a discovered voter to a gateway.
+var gatewayReturnDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: failurePenalty}
+
 // laggingHedgeDelays are the values of server.minHedgeDelay.
 var laggingHedgeDelays = backoff.Policy{Min: firstHedgeDelay, Max: connectTimeout}
 
@@ -142,11 +145,8 @@ const (
 	// tailPageTimeout is how long a responsive server may take to send the next page. It exceeds the
 	// 5 s after which a server that is partitioned from the leader says so.
 	tailPageTimeout = 2 * service.DefaultTimeout
-	// historyReadTimeout is how long a server may try to obtain the batch for a check of its history, before
-	// the client tries a check that needs no archive.
+	// historyReadTimeout is how long a server first tries to obtain the batch for a check of its history, so that an outage of its archive shows early.
 	historyReadTimeout = time.Second
-	// The delay between attempts to compare a batch that the archive did not supply doubles within these bounds.
-	minHistoryRecheckDelay, maxHistoryRecheckDelay = time.Second, 16 * time.Second
 	// minTransferBytes exceeds the replies to the pings during one read, so more received bytes are part of its page.
 	minTransferBytes = 32 << 10
 	// readAheadPageCount bounds the pages of a tail that wait for the consumer.

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -102,7 +101,7 @@ func newServeCommand() *cobra.Command {
 	addArchiveFlags(flags, &config.Archive)
 	// It spares HTTP readers of a restored cluster the cluster_id parameter. It is off because a reader of the
 	// old cluster could then skip events; turn it on once none is left. See journal/restore.md.
-	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let Go, HTTP and Kafka readers resume beyond the restored offset without naming the cluster ID")
+	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let Go, HTTP and Kafka readers resume at an offset above 0 without naming the cluster ID")
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU, or one on a gateway with little load)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
 	// It avoids stalls of tens of milliseconds while the heap grows. It is off on loopback, where voters share
@@ -143,14 +142,7 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	defer logOutput.flush()
 	config.Logger = newLogger(logOutput, o.logLevel, logOutput.isJSON)
 	config.Logger.Info("sized for the available resources", "memory_limit", humanize.IBytes(uint64(config.Memory.LimitBytes)), "thread_count", budget.GetThreadLimit())
-	err = runFunctionsByRole[config.Role](command.Context(), config)
-	if errors.Is(err, member.ErrWrongCluster) {
-		// After an exit, a supervisor would restart the member into the other cluster, which may be the wrong one.
-		config.Logger.Error("this member serves nothing until it is restarted; first remove the wrong cluster's addresses from --join, "+
-			"and if this member had joined the wrong cluster, the appends that it has acknowledged are in that one, and its Kafka clients need a restart too", "error", err)
-		<-command.Context().Done()
-	}
-	return err
+	return runFunctionsByRole[config.Role](command.Context(), config)
 }
 
 // buildConfig applies the defaults that depend on other flags, and validates the result.
