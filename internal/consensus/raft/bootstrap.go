@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"crypto/sha256"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
