@@ -89,6 +89,19 @@ func TestLostDirectoryAtTheSlotAddressIsAssignedAutomatically(t *testing.T) {
 	}
 }
 
+func TestLearnerThatHeardOfAnAbandonedIncarnationIsAssigned(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.holdMatching(func(sent envelope) bool {
+			if stated := &sent.Vector[s.e.id]; sent.sender == s.d && sent.receiver == s.e && stated.Number == 1 {
+				stated.Number++
+			}
+			return false
+		})
+		s.e.restartWiped()
+		s.waitForVerification(s.e)
+	})
+}
+
 func TestCopyOfTheClusterElectsNoLeader(t *testing.T) {
 	for name, expected := range map[string]raft.WaitReason{"other addresses": raft.WaitReasonUnassignedAddress, "file copies": raft.WaitReasonLostMajority} {
 		t.Run(name, func(t *testing.T) {
@@ -178,6 +191,19 @@ func TestReplacedDirectoryAtTheSlotAddressNeedsANewGeneration(t *testing.T) {
 		s.e.rebootFromImage()
 		s.waitForVerification(s.e)
 		s.expectTrue(s.e.summary.Generation == 2, "the first directory returns in generation 2")
+	})
+}
+
+func TestAssignmentIsOnlyForTheDirectoryThatItNames(t *testing.T) {
+	runScript(t, func(s *script) {
+		replacement := s.e.replaceMachine()
+		assignment := s.holdAssignment(replacement)
+		replacement.wipeDisk()
+		s.a.proposeAssignment(assignment)
+		s.runFor(raft.PauseTimeout)
+		replacement.start()
+		s.waitForVerification(replacement)
+		s.expectTrue(replacement.summary.Generation == 2, "the second directory has generation 2")
 	})
 }
 
