@@ -615,6 +615,7 @@ components:
         cluster_id: {type: string}
         allows_unpinned_reads: {type: boolean}
         awaits_creation: {type: boolean}
+        fork: {$ref: "#/components/schemas/ForkStatus"}
         voters: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
         warnings: {type: array, items: {type: string}}
         assignments: {type: array, items: {$ref: "#/components/schemas/VoterAssignment"}}
@@ -627,6 +628,27 @@ components:
         archive: {$ref: "#/components/schemas/ArchiveStatus"}
         key_index: {$ref: "#/components/schemas/KeyIndexStatus"}
         credentials: {$ref: "#/components/schemas/CredentialsStatus"}
+    ForkStatus:
+      type: object
+      description: What `quorlog cluster fork` needs to know of a voter
+      required: [address, voters, last_term, last_index, end_offset]
+      properties:
+        address: {type: string}
+        voters: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
+        last_term: {type: integer}
+        last_index: {type: integer}
+        end_offset: {type: integer}
+        has_lost_batches: {type: boolean}
+        order: {$ref: "#/components/schemas/Fork"}
+    Fork:
+      type: object
+      required: [parent_id, cluster_id, end_offset, voters]
+      properties:
+        parent_id: {type: string}
+        cluster_id: {type: string}
+        end_offset: {type: integer}
+        purpose: {type: string}
+        voters: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
     VoterAssignment:
       type: object
       required: [generation, name, address]

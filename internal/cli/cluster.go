@@ -18,7 +18,7 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newCommandGroup("cluster", "Give voters a new cluster ID, or resume a superseded cluster", newClusterCreateCommand(), newClusterResumeCommand())
+	return newCommandGroup("cluster", "Give voters a new cluster ID, or resume a superseded cluster", newClusterCreateCommand(), newClusterForkCommand(), newClusterResumeCommand())
 }
 
 func newClusterCreateCommand() *cobra.Command {
@@ -35,7 +35,7 @@ this changes nothing and prints that cluster's ID.`,
 	connection, order := addConnectionFlags(command), service.ClusterCommand{Action: service.ActionCreate}
 	command.Flags().BoolVar(&order.SharesArchive, "share-archive", false, "start an empty log although the voters' archive holds another cluster")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runFormation(command, connection, &clusterCreation{order: order})
+		return runFormation(command, connection, &clusterCreation{connection: connection, order: order})
 	}
 	return command
 }
@@ -43,7 +43,7 @@ this changes nothing and prints that cluster's ID.`,
 // formation is a command that gives the voters a new cluster ID.
 type formation interface {
 	// advance takes the next step. Until the cluster serves, it returns an error, which is a *pendingError if a later call may succeed.
-	advance(ctx context.Context, cluster *client.Client, report clusterReport) (clusterID, note string, err error)
+	advance(ctx context.Context, cluster *client.Client) (clusterID, note string, err error)
 }
 
 // pendingError is why a formation has not finished yet.
@@ -66,11 +66,7 @@ func runFormation(command *cobra.Command, connection *connectionFlags, steps for
 	defer cancel()
 	var lastErr error
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, formationPollInterval) {
-		var clusterID, note string
-		report, err := fetchFormationReport(ctx, cluster, connection)
-		if err == nil {
-			clusterID, note, err = steps.advance(ctx, cluster, report)
-		}
+		clusterID, note, err := steps.advance(ctx, cluster)
 		_, isPending := errors.AsType[*pendingError](err)
 		switch {
 		case err == nil:
@@ -99,29 +95,46 @@ func fetchFormationReport(ctx context.Context, cluster *client.Client, connectio
 		return report, err
 	}
 	addresses, err := connection.listServers(service.RoleVoter)
-	ctx, cancel := context.WithTimeout(ctx, voterStatusTimeout)
-	defer cancel()
-	statuses := make([]service.Status, len(addresses))
-	var requests sync.WaitGroup
-	for index, address := range addresses {
-		requests.Go(func() { statuses[index], _ = cluster.GetStatus(ctx, address) }) // The report has the voter's error.
-	}
-	requests.Wait()
+	servers := fetchStatuses(ctx, cluster, addresses)
 	for index, voter := range report.Voters {
-		if found := slices.IndexFunc(statuses, func(status service.Status) bool { return status.Name == voter.Name }); voter.Status == nil && found >= 0 {
-			report.Voters[index] = voterReport{Name: voter.Name, Address: addresses[found], Status: &statuses[found]}
+		if found := slices.IndexFunc(servers, func(server voterReport) bool { return server.Name == voter.Name }); voter.Status == nil && found >= 0 {
+			report.Voters[index] = servers[found]
 		}
 	}
 	return buildReport(nil, report.Voters), err
 }
 
+// fetchStatuses returns a report for each address, which has a Name only if a member has answered.
+func fetchStatuses(ctx context.Context, cluster *client.Client, addresses []string) []voterReport {
+	ctx, cancel := context.WithTimeout(ctx, voterStatusTimeout)
+	defer cancel()
+	reports := make([]voterReport, len(addresses))
+	var requests sync.WaitGroup
+	for index, address := range addresses {
+		requests.Go(func() {
+			if status, err := cluster.GetStatus(ctx, address); err == nil {
+				reports[index] = voterReport{Name: status.Name, Address: address, Status: &status}
+			} else {
+				reports[index] = voterReport{Address: address, Error: err.Error()}
+			}
+		})
+	}
+	requests.Wait()
+	return reports
+}
+
 // clusterCreation is the formation of `cluster create`.
 type clusterCreation struct {
+	connection   *connectionFlags
 	order        service.ClusterCommand
 	hasSentOrder bool
 }
 
-func (c *clusterCreation) advance(ctx context.Context, cluster *client.Client, report clusterReport) (clusterID, note string, err error) {
+func (c *clusterCreation) advance(ctx context.Context, cluster *client.Client) (clusterID, note string, err error) {
+	report, err := fetchFormationReport(ctx, cluster, c.connection)
+	if err != nil {
+		return "", "", err
+	}
 	clusterIDs := listClusterIDs(report)
 	switch {
 	case len(clusterIDs) == 1 && clusterIDs[0] != "" && report.HasQuorum:

@@ -29,6 +29,7 @@ ID as --cluster-id.`,
 	}
 	connection, purpose := addConnectionFlags(command), &purposeFlags{}
 	purpose.addFlags(command.Flags())
+	connection.timeout, command.Flag("timeout").DefValue = defaultForkTimeout, defaultForkTimeout.String()
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		stated, err := purpose.getPurpose()
 		if err != nil {
@@ -74,7 +75,7 @@ func (f *clusterFork) fetchVoters(ctx context.Context, cluster *client.Client) (
 	servers := fetchStatuses(ctx, cluster, addresses)
 	index := slices.IndexFunc(servers, func(server voterReport) bool { return server.Status != nil && server.Fork != nil })
 	if index < 0 {
-		if index = slices.IndexFunc(servers, func(server voterReport) bool { return server.Status != nil }); index < 0 || f.order != nil {
+		if index = slices.IndexFunc(servers, func(server voterReport) bool { return server.Status != nil }); index < 0 {
 			return clusterReport{}, newPendingError("no voter in --servers answers: %s", servers[0].Error)
 		}
 		return clusterReport{}, newUnforkableError(servers[index])

@@ -57,6 +57,10 @@ func runDev(command *cobra.Command, config localcluster.Config, startTimeout tim
 	if err != nil {
 		return err
 	}
+	if cluster.HasForked() {
+		printWarnings(command.ErrOrStderr(), fmt.Sprintf("%s is a copy or had other ports, so it is now the new cluster %s; a read from an offset above 0 must name that ID",
+			config.Directory, cluster.GetClusterID()))
+	}
 	if config.UsesEphemeralPorts() {
 		printWarnings(command.ErrOrStderr(), "outgoing connections can take a stopped member's port; lower --base-port below the ephemeral range")
 	}

@@ -71,6 +71,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.KafkaAdvertiseAddress, "kafka-advertise", "", "`ADDRESS` at which clients reach --kafka-listen (default the same, with the host of --advertise for a wildcard)")
 	flags.StringVar(&config.CredentialsDirectory, "credentials", "", "this member's `DIR` from quorlog init, needed off loopback; SIGHUP reloads it")
 	flags.StringSliceVar(&options.voters, "voters", nil, "on a voter: `NAME=ADDRESS,...` of all 1, 3 or 5 voters")
+	flags.BoolVar(&config.AwaitsFork, "await-fork", false, "on a voter with a cloned disk: hold elections and uploads until quorlog cluster fork")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "on a follower or gateway: `ADDRESS,...` of any members")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for a voter's log or a follower's cache")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", "", "`DIR` for a voter's freshness marker, which no backup may include (default in "+sharedMemoryDirectory+")")

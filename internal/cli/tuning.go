@@ -10,6 +10,8 @@ const (
 	concurrentDeletionCount = 32
 	// keyHolderTokenLifetime allows for a member whose clock is ahead.
 	keyHolderTokenLifetime = 10 * time.Minute
+	// defaultForkTimeout outlasts the check that the parent of a fork has stopped updating its manifest.
+	defaultForkTimeout = 90 * time.Second
 	// formationPollInterval is how often `cluster create` asks the voters whether they have finished.
 	formationPollInterval = 20 * time.Millisecond
 	// voterStatusTimeout keeps a paused voter from delaying the report by all of --timeout.

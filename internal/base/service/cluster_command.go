@@ -11,11 +11,13 @@ const ActionCreate ClusterAction = "create"
 // ActionResume makes a superseded cluster accept appends again. One voter suffices, which commits it.
 const ActionResume ClusterAction = "resume"
 
-// ClusterCommand is an operator's order to one voter process. The voter does not store it, so no restart repeats it.
+// ClusterCommand is an operator's order to one voter process. No voter stores ActionCreate, so no restart repeats it.
 type ClusterCommand struct {
 	Action ClusterAction `json:"action"`
 	// SharesArchive permits an archive that already holds another cluster.
 	SharesArchive bool `json:"shares_archive,omitempty"`
+	// Fork is set for ActionCheckFork and ActionFork.
+	Fork *Fork `json:"fork,omitempty"`
 	// SupersededBy is the cluster ID that ActionResume overrides.
 	SupersededBy string `json:"superseded_by,omitempty"`
 }

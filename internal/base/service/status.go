@@ -76,6 +76,8 @@ type Status struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// AwaitsCreation is true on a voter that knows of no cluster, and has not been ordered to form one.
 	AwaitsCreation bool `json:"awaits_creation,omitempty"`
+	// Fork is set on a voter that `quorlog cluster fork` can fork, or has forked.
+	Fork *ForkStatus `json:"fork,omitempty"`
 	// AcceptedAttestation is the attestation that this waiting voter would act on, if any.
 	AcceptedAttestation Attestation `json:"accepted_attestation,omitempty"`
 	// CommitLatency is set on a leader that committed batches in the last 2 s.

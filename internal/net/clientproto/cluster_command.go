@@ -8,7 +8,7 @@ import (
 )
 
 func encodeClusterCommand(encoder *wire.Encoder, command *service.ClusterCommand) {
-	encoded, _ := json.Marshal(command) // It has only strings and booleans.
+	encoded, _ := json.Marshal(command) // None of its types can fail.
 	encoder.PutString(string(encoded))
 }
 

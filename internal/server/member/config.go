@@ -47,6 +47,8 @@ type Config struct {
 	FindVoterProcess func(name string) (nonce uint64, isFound bool)
 	// SkipsDirectoryCheck makes a voter trust the ID in its data directory although the file's inode has changed.
 	SkipsDirectoryCheck bool
+	// AwaitsFork keeps a voter that has a cluster from serving until `quorlog cluster fork`.
+	AwaitsFork bool
 	// JoinAddresses are members to join through, on followers and gateways.
 	JoinAddresses []string
 

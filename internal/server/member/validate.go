@@ -32,6 +32,8 @@ func (c Config) validateRoleFlags() error {
 		return errors.New("--join does not apply to a voter, which joins through --voters; remove it")
 	case !isVoter && len(c.Voters) > 0:
 		return fmt.Errorf("--voters does not apply to a %s; use --join ADDRESS instead", c.Role)
+	case !isVoter && c.AwaitsFork:
+		return fmt.Errorf("--await-fork does not apply to a %s; give it the fork's --cluster-id instead", c.Role)
 	case !isVoter && len(c.JoinAddresses) == 0:
 		return fmt.Errorf("a %s needs --join ADDRESS,... with the --listen address of at least one member", c.Role)
 	case !isGateway && c.DataDirectory == "":

@@ -55,3 +55,19 @@ func hasServingMajority(statuses []service.Status, clusterID event.ClusterID) bo
 	}
 	return false
 }
+
+// FindRunningVoter returns the address of one of voters that answers with this member's cluster ID, or "".
+func (h *Host) FindRunningVoter(ctx context.Context, voters []service.Endpoint) (address string) {
+	ctx, cancel := context.WithTimeout(ctx, voterSurveyTimeout)
+	defer cancel()
+	var addresses []string
+	for _, voter := range voters {
+		addresses = append(addresses, voter.Address)
+	}
+	h.surveyAddresses(ctx, addresses, func(report seedReport) {
+		if report.clusterID == h.Identity.ClusterID() && report.Role == service.RoleVoter {
+			address = report.address
+		}
+	})
+	return address
+}

@@ -50,6 +50,7 @@ type consensus struct {
 	assigner     *assigner
 	tieredLog    *tieredLog
 	creation     *creation
+	forker       *forker
 	watcher      *leaderprobe.Watcher
 	uplinkServer *uplink.Server
 

@@ -41,12 +41,18 @@ func newCreation(config member.Config, c *consensus, image raft.DiskImage) (*cre
 
 // RunClusterCommand implements service.ClusterCommander.
 func (r *creation) RunClusterCommand(ctx context.Context, command service.ClusterCommand) error {
-	if command.Action == service.ActionResume {
+	switch command.Action {
+	case service.ActionCreate:
+		return r.createCluster(ctx, command)
+	case service.ActionCheckFork, service.ActionFork:
+		return r.consensus.forker.runCommand(ctx, command)
+	case service.ActionResume:
 		return r.consensus.tieredLog.overrideSuccessor(ctx, command.SupersededBy)
 	}
-	if command.Action != service.ActionCreate {
-		return problem.Errorf(problem.InvalidRequest, "action is %.64q; use %q", command.Action, service.ActionCreate)
-	}
+	return problem.Errorf(problem.InvalidRequest, "action is %.64q, which this voter's release lacks", command.Action)
+}
+
+func (r *creation) createCluster(ctx context.Context, command service.ClusterCommand) error {
 	c := r.consensus
 	switch {
 	case !r.isAwaited():

@@ -53,7 +53,9 @@ type forker struct {
 	order *service.Fork
 }
 
-func getForkPath(config member.Config) string { return filepath.Join(config.DataDirectory, forkFileName) }
+func getForkPath(config member.Config) string {
+	return filepath.Join(config.DataDirectory, forkFileName)
+}
 
 // applyStoredFork is step 2. It returns nil without a stored order.
 func applyStoredFork(config member.Config) (*service.Fork, error) {
@@ -109,6 +111,17 @@ func (f *forker) getOrder() *service.Fork {
 	return f.order
 }
 
+// serveWhileHeld answers only for the status and the fork, until serving ends. The replica gets no input, and nothing is uploaded.
+func (f *forker) serveWhileHeld(serving context.Context, reporter *statusReporter) error {
+	c := f.consensus
+	f.config.Logger.Warn(awaitsForkWarning)
+	err := reporter.host.Serve(serving, member.Role{Reader: c.log, GetStatus: reporter.getStatus, ClusterCommander: c.creation})
+	if cause := context.Cause(serving); err == nil && !errors.Is(cause, context.Canceled) {
+		err = cause
+	}
+	return errors.Join(err, reporter.storage.store.Close())
+}
+
 // isForkable is false for a voter that its cluster has accepted, so that no election is an opportunity to fork a working cluster.
 func (f *forker) isForkable() bool {
 	phase := f.consensus.getSummary().Phase
@@ -125,8 +138,8 @@ func (f *forker) runCommand(ctx context.Context, command service.ClusterCommand)
 		return nil
 	}
 	lineage, err := f.checkOrder(order)
-	if archiver := f.consensus.tieredLog.archiver; err == nil && command.Action == service.ActionCheckFork && archiver != nil {
-		err = archiver.CheckSuccessor(ctx, lineage)
+	if err == nil && command.Action == service.ActionCheckFork {
+		err = f.checkParent(ctx, order, lineage)
 	}
 	if err == nil && command.Action == service.ActionFork {
 		err = f.acceptOrder(order)
@@ -152,6 +165,23 @@ func (f *forker) checkOrder(order service.Fork) (archive.Lineage, error) {
 		err = fmt.Errorf("the fork has the voters %v, expected %d sorted ones with %v", order.Voters, f.consensus.voterCount, f.getEndpoint())
 	}
 	return lineage, err
+}
+
+// checkParent keeps a wrong --supersede from stopping a parent that runs.
+func (f *forker) checkParent(ctx context.Context, order service.Fork, lineage archive.Lineage) error {
+	c := f.consensus
+	if lineage.Purpose == archive.PurposeSupersede {
+		formerVoters := slices.DeleteFunc(slices.Clone(c.mesh.storedVoters), func(former service.Endpoint) bool {
+			return slices.ContainsFunc(order.Voters, func(voter service.Endpoint) bool { return voter.Address == former.Address })
+		})
+		if address := c.mesh.host.FindRunningVoter(ctx, formerVoters); address != "" {
+			return archive.NewRunningParentError(lineage.ParentID, "a voter answers at "+address)
+		}
+	}
+	if c.tieredLog.archiver == nil {
+		return nil
+	}
+	return c.tieredLog.archiver.CheckSuccessor(ctx, lineage)
 }
 
 func buildLineage(order service.Fork) (archive.Lineage, error) {

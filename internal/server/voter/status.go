@@ -55,6 +55,7 @@ func (r *statusReporter) getStatus() service.Status {
 	if r.storage.isFull.Load() {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s is full; free space or enlarge it", r.host.Config.DataDirectory))
 	}
+	c.forker.addStatus(&status)
 	return status
 }
 

@@ -93,6 +93,8 @@ const (
 
 // The archive.
 const (
+	// forkPollInterval is how often a forked voter checks whether the lineage has been committed.
+	forkPollInterval = 10 * time.Millisecond
 	// creationNoticeDelay lets a wiped voter join its cluster before it logs that it has none.
 	creationNoticeDelay = time.Second
 	// finalUploadTimeout bounds how long a slow or hung archive delays the exit.

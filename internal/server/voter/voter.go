@@ -3,6 +3,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -48,12 +49,19 @@ type restartState struct {
 	isAttested bool
 	// statedPlacement is nil unless the cluster has corrected the slot of an empty directory.
 	statedPlacement *slotPlacement
+	// fork is the last one that this process has applied, or nil.
+	fork *service.Fork
 }
 
 func runUntilRestart(ctx context.Context, config member.Config, retained *restartState) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
+	fork, err := applyStoredFork(config)
+	if err != nil {
+		return err
+	}
+	retained.fork = cmp.Or(fork, retained.fork)
 	placement, err := findPlacement(config, retained.statedPlacement)
 	if err != nil {
 		return err
@@ -76,7 +84,9 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 		config.Logger.Warn("cannot remove the backup's manifest, so `quorlog verify` will report this directory as damaged", "error", err)
 	}
 	c = newConsensus(host, placement, directory.id, image, retained.isAttested)
-	err = c.assemble(host, store, image)
+	if c.forker, err = newForker(host.Config, c, image, retained.fork, directory.wasCopied); err == nil {
+		err = c.assemble(host, store, image)
+	}
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
@@ -94,10 +104,13 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	storage := &storage{store: store, consensus: c, fail: stopServing}
 	host.Metrics.RegisterBackgroundSpeed(host.Scheduler.GetRelativeSpeed)
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
+	if c.forker.isHeld {
+		return c.forker.serveWhileHeld(serving, &statusReporter{host: host, consensus: c, storage: storage, directory: directory})
+	}
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
 	for _, run := range []func(context.Context){
 		c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings,
-		c.runCatchUp, c.features.run, c.creation.logWait, c.followAssignments, c.assigner.run,
+		c.runCatchUp, c.features.run, c.creation.logWait, c.followAssignments, c.assigner.run, c.forker.commitLineage,
 	} {
 		defer member.StartComponent(run)()
 	}

@@ -18,6 +18,7 @@ import (
 // concurrent use. Its methods panic on a name that is not a member's.
 type Cluster struct {
 	config          Config
+	hasForked       bool
 	manifestPath    string
 	planned         Members
 	unlockDirectory func()
@@ -74,6 +75,7 @@ func (c *Cluster) launchMembers(ctx context.Context, config Config) error {
 	initial := slices.DeleteFunc(slices.Clone(c.planned), func(member Member) bool { return slices.Contains(config.DeferredNames, member.Name) })
 	voters := initial.FilterByRole(service.RoleVoter)
 	others := initial[len(voters):]
+	c.hasForked = needsFork(voters)
 	for _, runStep := range []func() error{
 		func() error { return os.RemoveAll(c.manifestPath) },
 		func() error { return checkVoterCount(config) },
@@ -83,7 +85,12 @@ func (c *Cluster) launchMembers(ctx context.Context, config Config) error {
 		func() error { return recordVoterCount(config) },
 		func() error { return issueCredentials(config, c.planned) },
 		func() error { return c.startMembers(voters) },
-		func() error { return c.CreateCluster(ctx, config.CreationFlags...) },
+		func() error {
+			if c.hasForked {
+				return c.ForkCluster(ctx)
+			}
+			return c.CreateCluster(ctx, config.CreationFlags...)
+		},
 		func() error { return c.startMembers(others) },
 		func() error { return c.WaitUntilReady(ctx) },
 		c.writeManifest,
