@@ -33,6 +33,7 @@ They replace takeovers, retirement, name ownership, the rules R10 to R12, refuta
 - **Eviction in arrival order.** The first list of known epochs moved each merged entry to the front. With full lists, one entry that a reporter had and this voter had evicted pushed out another,
   which came back from the next report, and so on until a new epoch was lost. A script that reboots all voters until an old epoch is evicted stopped after 34 cold starts, with two intact voters denied. Lists are now interleaved by age.
 - **An exact match of the learner's incarnation.** The leader first required that a learner state the incarnation in the leader's vector. In seed 2123 the learner had heard of an abandoned higher one, and was never assigned.
+- **Epochs only from fences.** In seed 4954 a second process at a voter's address reported to a cold start. The owner returned with its marker, never stored that epoch, and was no witness after the next loss. Voters now also store the epochs that trusted peers state.
 - **Inheriting the epoch at the end of the fence.** A voter can copy committed batches before its fence, and would hold a clone's batches under a true epoch. It now takes the epoch of the first trusted peer that it hears.
 - **Answering every process that fails the dial check.** A clone would have sent its vector to a voter of the original that dialed a stale IP address. Only a sender with a lower generation or another address gets an answer.
 

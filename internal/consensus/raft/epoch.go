@@ -124,6 +124,14 @@ func (r *Replica) inheritEpoch(message *Message) {
 	}
 }
 
+// observeEpoch stores a trusted peer's epoch. This directory lacks it if a second process at its address reported to that cold start.
+func (r *Replica) observeEpoch(message *Message) {
+	if r.isFenced() && r.hasEpoch() && message.Flags.Has(FlagTrusted) && !r.state.Epochs.contains(message.Epoch) {
+		r.addKnownEpoch(message.Epoch)
+		r.persistState()
+	}
+}
+
 // updateEpochs follows a complete fence. It starts an epoch only if every peer has stored it, which an untrusted one does before it reports.
 func (r *Replica) updateEpochs(reports *[MaxVoters]report) {
 	if !r.hasEpoch() {

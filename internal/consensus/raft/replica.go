@@ -216,6 +216,7 @@ func (r *Replica) stepInvitation(message *Message) (isProcessed bool) {
 // observeSender merges the sender's fields, and reports whether the rest of message counts.
 func (r *Replica) observeSender(message *Message) bool {
 	r.inheritEpoch(message)
+	r.observeEpoch(message)
 	r.mergeVector(message)
 	r.adoptAssignment()
 	if message.Kind == KindIncarnationQuery {

@@ -185,6 +185,26 @@ func TestRecoveredVotersAreWitnesses(t *testing.T) {
 	})
 }
 
+func TestOwnerLearnsTheEpochToWhichASecondProcessReported(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.allowCandidates()
+		s.e.kill()
+		second := s.e.replaceMachine()
+		second.address = s.e.address
+		applyToEach((*voter).rebootHost, s.voters...)
+		s.waitForVerification(s.a, s.b, s.c, s.d)
+		second.undoReplacement()
+		s.e.start()
+		s.runFor(observationPeriod)
+
+		applyToEach((*voter).cutPower, s.voters...)
+		applyToEach((*voter).wipeDisk, s.c, s.d)
+		s.allowAllCandidates()
+		s.startAll()
+		s.waitForVerification(s.voters...)
+	})
+}
+
 // E has the directory of a clone beside verified voters, and then all lose power.
 func TestDeniedLogThatIsAheadKeepsItsEpoch(t *testing.T) {
 	runScript(t, func(s *script) {

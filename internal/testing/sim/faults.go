@@ -152,7 +152,9 @@ func (f *faultInjector) fillDisk() {
 }
 
 func (c *cluster) mayLoseDisk(target *voter) bool {
-	return c.countVoters(func(v *voter) bool { return v == target || v.hasLostDisk() || v.isContested() || v.isBeingAssigned() }) < c.getMajority()
+	return c.countVoters(func(v *voter) bool {
+		return v == target || v.hasLostDisk() || v.isContested() || v.isBeingAssigned() || v.hasMissedEpoch()
+	}) < c.getMajority()
 }
 
 // attestIntactDisks is an operator who knows which disks lost nothing. That a disk is damaged, or that an empty

@@ -62,6 +62,8 @@ var plantedAvailabilityBugs = []struct {
 		"state = AssignmentOwnerConnected", "state = AssignmentReady"}, "TestSecondProcessDoesNotDisplaceARunningOwner"},
 	{plantedBug{"stated-address-is-not-dialed", "consensus/raft/peer_process.go",
 		"return processes.statedAddress", "_ = processes"}, "TestVoterThatMissedEveryMoveFindsItsPeers"},
+	{plantedBug{"missed-epoch-is-not-learned", "consensus/raft/replica.go",
+		"r.observeEpoch(message)", ""}, "TestOwnerLearnsTheEpochToWhichASecondProcessReported"},
 	{plantedBug{"recovered-voter-knows-no-earlier-epoch", "consensus/raft/epoch.go",
 		"append(lists, reply.knownEpochs)", "append(lists, reply.knownEpochs[:0])"}, "TestRecoveredVotersAreWitnesses"},
 }

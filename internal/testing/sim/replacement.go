@@ -38,6 +38,14 @@ func (v *voter) isReplaced() bool { return v.cluster.voters[v.id] != v }
 // isContested reports whether another machine may hold, or regain, this voter's slot.
 func (v *voter) isContested() bool { return v.rival != nil }
 
+// hasMissedEpoch reports whether another machine has reported to a cold start in this voter's slot, and this one has not heard of that since.
+func (v *voter) hasMissedEpoch() bool {
+	return v.disk.hasHadRival && v.cluster.countVoters(func(peer *voter) bool {
+		epoch := peer.disk.state.Epochs.Current
+		return !peer.hasLostDisk() && epoch > cloneEpoch && !slices.Contains(v.disk.state.Epochs.Known[:], epoch)
+	}) > 0
+}
+
 // getPeerAddress returns the address that this voter dials for a slot. An empty directory has only the configured one.
 func (v *voter) getPeerAddress(id raft.VoterID) string {
 	if address := v.replica.GetAddress(id); address != "" {
