@@ -106,6 +106,9 @@ func (k *checker) applyAssignment(index event.Index, assignment raft.Assignment)
 // checkIncarnation precedes the write of state. A directory with an epoch takes a generation only from a committed assignment that names it.
 func (k *checker) checkIncarnation(v *voter, state *raft.HardState) {
 	own, stored := state.Vector[v.id], v.disk.state.Vector[v.id]
+	if d := &v.disk; state.HasLostData && !d.isLost && stored.GetGeneration() < k.assignments.storedGenerations[v.id] {
+		d.isLost, d.isOnlyReplaced = true, true
+	}
 	k.assignments.storedGenerations[v.id] = max(k.assignments.storedGenerations[v.id], own.GetGeneration())
 	isKept := own.GetGeneration() == stored.GetGeneration() && own.Address == stored.Address && stored.Nonce != 0
 	if state.Epochs.Current == 0 || own.Nonce == 0 || isKept {
