@@ -23,6 +23,7 @@ import (
 	"github.com/quorlog/quorlog/internal/server/member"
 	"github.com/quorlog/quorlog/internal/server/voter/electionlog"
 	"github.com/quorlog/quorlog/internal/server/voter/sequencing"
+	"github.com/quorlog/quorlog/internal/storage/backup"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 	"github.com/quorlog/quorlog/internal/write/uplink"
@@ -70,6 +71,10 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	if err != nil {
 		return err
 	}
+	// This voter's writes outdate the manifest of a backup or of a restore's output.
+	if err := backup.RemoveManifest(config.DataDirectory); err != nil {
+		config.Logger.Warn("cannot remove the backup's manifest, so `quorlog verify` will report this directory as damaged", "error", err)
+	}
 	c = newConsensus(host, placement, directory.id, image, retained.isAttested)
 	err = c.assemble(host, store, image)
 	if err != nil {
@@ -77,6 +82,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	}
 	defer c.saveRestartState(retained)
 
+	c.tieredLog.findSuccessors(ctx)
 	serving, stopServing := context.WithCancelCause(context.Background())
 	defer stopServing(nil)
 	c.mesh.restart = stopServing
@@ -160,7 +166,7 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 	if c.creation, err = newCreation(config, c, image); err != nil {
 		return err
 	}
-	if c.tieredLog, err = newTieredLog(host, store, c, image); err != nil {
+	if c.tieredLog, err = newTieredLog(host, store, c); err != nil {
 		return err
 	}
 	c.log = host.NewFeed(c.tieredLog, image.Committed)
@@ -173,6 +179,7 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		FindPartitionCount: func(topic string) int { return c.state.FindPartitionCount(topic) },
 		GroupReplies:       func(deliver func()) { c.uplinkServer.GroupReplies(deliver) }, ConfirmCommit: leaderService{consensus: c}.ConfirmCommit,
+		GetAppendRefusal: c.tieredLog.getAppendRefusal,
 	})
 	c.state = openState(host, c.log, c.tieredLog.Base)
 	c.features = newFeatureLevel(c, image.Committed.Index)
