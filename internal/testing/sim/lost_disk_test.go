@@ -88,11 +88,11 @@ func leaveOnlyCopyOnE(s *script) {
 }
 
 func TestThreeLostDisksStopTheClusterUntilOneReturns(t *testing.T) {
-	runScript(t, func(s *script) {
+	runScriptWithEachLoss(t, func(s *script) {
 		s.holdMessages(raft.KindAppend, s.a, s.d, s.e)
 		s.commitAppend("on-a-b-c")
 		originalDisk := s.c.disk.data
-		applyToEach((*voter).restartWiped, s.a, s.b, s.c)
+		applyToEach(s.restartWithLoss, s.a, s.b, s.c)
 		s.expectNoElection()
 		for _, v := range []*voter{s.a, s.b, s.c} {
 			s.expectWaitReason(v, raft.WaitReasonLostMajority)
