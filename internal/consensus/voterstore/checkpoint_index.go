@@ -11,7 +11,7 @@ import (
 
 // findCheckpointIndex returns the last batch that the checkpoints of the replicated state and of the request ID index cover, or 0.
 // Both cover only committed batches. A damaged one proves nothing, and neither does one of an earlier term than last, the
-// end of the log: it precedes last, or belongs to a history that a takeover has replaced.
+// end of the log: it precedes last, or belongs to a history that a recovery has replaced.
 func findCheckpointIndex(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, last event.LogPosition) (index event.Index) {
 	if machine, err := logstate.ReadCheckpoint(fileSystem, dataDirectory, clusterID); err == nil && machine.LogPosition().Term >= last.Term {
 		index = machine.LogPosition().Index

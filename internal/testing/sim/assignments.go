@@ -161,7 +161,8 @@ func (c *cluster) completeAssignments() {
 				leader.cancelInvitation(v.id)
 			}
 		}
-		if address := c.findSlotAddress(v.id); v.isRunning && address != "" && v.address != address && !(c.mayLoseDisk(v) && c.assignSlot(v)) {
+		address := c.findSlotAddress(v.id)
+		if v.isRunning && address != "" && v.address != address && (!c.mayLoseDisk(v) || !c.assignSlot(v)) {
 			c.tracef("%s returns from %s to %s", v.name, v.address, address)
 			v.kill()
 			v.address, v.disk.hasMarker = address, false
