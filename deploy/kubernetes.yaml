@@ -1,4 +1,4 @@
-# Five voters and two gateways. docs/containers.md has the steps that create the namespace and the Secrets.
+# Five voters and two gateways. docs/containers.md has the steps that create the namespace, the Secrets, the cluster and the ConfigMap with its ID.
 apiVersion: v1
 kind: Service
 metadata: {name: members, namespace: quorlog}
@@ -118,6 +118,8 @@ spec:
             - {name: QUORLOG_LISTEN, value: ":7400"}
             - {name: QUORLOG_ADVERTISE, value: "$(QUORLOG_NAME).members.quorlog.svc:7400"}
             - {name: QUORLOG_CREDENTIALS, value: "/etc/quorlog/$(QUORLOG_NAME)"}
+            # The pod starts once this ConfigMap exists.
+            - {name: QUORLOG_CLUSTER_ID, valueFrom: {configMapKeyRef: {name: cluster, key: id}}}
             - name: QUORLOG_JOIN
               value: >-
                 voter-0.members.quorlog.svc:7400,

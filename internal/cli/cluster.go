@@ -29,7 +29,7 @@ func newClusterCreateCommand() *cobra.Command {
 
 Gateways and followers need the ID as --cluster-id. If the voters already serve a cluster,
 this changes nothing and prints that cluster's ID.`,
-		Example: "  export QUORLOG_CLUSTER_ID=$(quorlog cluster create --servers 10.0.0.1:7400)",
+		Example: "  CLUSTER_ID=$(quorlog cluster create --servers 10.0.0.1:7400)",
 		Args:    rejectArguments,
 	}
 	connection, order := addConnectionFlags(command), service.ClusterCommand{Action: service.ActionCreate}

@@ -24,7 +24,7 @@ func newClusterForkCommand() *cobra.Command {
 All voters must be running with their new addresses in --voters, and none may take part in its
 old cluster. If this command is interrupted, repeat it. Gateways and followers need the new
 ID as --cluster-id.`,
-		Example: "  export QUORLOG_CLUSTER_ID=$(quorlog cluster fork --servers 10.0.1.1:7400 --rehearsal)",
+		Example: "  CLUSTER_ID=$(quorlog cluster fork --servers 10.0.1.1:7400 --rehearsal)",
 		Args:    rejectArguments,
 	}
 	connection, purpose := addConnectionFlags(command), &purposeFlags{}

@@ -53,9 +53,9 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one member",
 		Long:  "Run one member until SIGINT or SIGTERM. It logs to standard error.",
 		Example: `  quorlog serve --role voter --name a --data-dir data/a --voters a=127.0.0.1:7400
-  export QUORLOG_CLUSTER_ID=$(quorlog cluster create --servers 127.0.0.1:7400)
-  quorlog serve --role follower --name f --data-dir data/f --listen 127.0.0.1:7402 --join 127.0.0.1:7400
-  quorlog serve --role gateway --name g --listen 127.0.0.1:7404 --join 127.0.0.1:7400`,
+  CLUSTER_ID=$(quorlog cluster create --servers 127.0.0.1:7400)
+  quorlog serve --role follower --name f --data-dir data/f --listen 127.0.0.1:7402 --join 127.0.0.1:7400 --cluster-id "$CLUSTER_ID"
+  quorlog serve --role gateway --name g --listen 127.0.0.1:7404 --join 127.0.0.1:7400 --cluster-id "$CLUSTER_ID"`,
 		Args: rejectArguments,
 		RunE: options.run,
 	}

@@ -21,7 +21,7 @@ type api struct {
 	start                  startFunc
 }
 
-const maxAPIVersionsVersion = 4
+const maxAPIVersionsVersion = 5
 
 // apis has all but ApiVersions. Produce lists versions that only get an error,
 // because librdkafka otherwise turns compression off. Later versions of Produce and the
@@ -58,7 +58,9 @@ var apis = map[kmsg.Key]api{
 func (c *connection) dispatchRequest(ctx context.Context, received *request) (respondFunc, error) {
 	c.client.addRequest(received)
 	if received.key == kmsg.ApiVersions {
-		return func(context.Context) (kmsg.Response, error) { return listAPIVersions(received), nil }, nil
+		response := listAPIVersions(received)
+		c.checkExpectedCluster(received, response)
+		return func(context.Context) (kmsg.Response, error) { return response, nil }, nil
 	}
 	selected, exists := apis[received.key]
 	if !exists || received.version < selected.minVersion || received.version > selected.maxVersion {
@@ -76,7 +78,7 @@ func (c *connection) dispatchRequest(ctx context.Context, received *request) (re
 }
 
 // listAPIVersions tells a newer client, in version 0, only which version to ask with. It then names its software.
-func listAPIVersions(received *request) kmsg.Response {
+func listAPIVersions(received *request) *kmsg.ApiVersionsResponse {
 	response := kmsg.NewPtrApiVersionsResponse()
 	response.ApiKeys = []kmsg.ApiVersionsResponseApiKey{{ApiKey: kmsg.ApiVersions.Int16(), MaxVersion: maxAPIVersionsVersion}}
 	if received.version < 0 || received.version > maxAPIVersionsVersion {

@@ -104,7 +104,7 @@ func (l *numberedLog) requireAllEvents(t *testing.T) {
 
 func TestStatefulSetKeepsItsLogWhilePodsAreReplaced(t *testing.T) {
 	cluster := newPodCluster(t)
-	cluster.startOneAtATime()
+	cluster.installCluster()
 	connected, err := client.New(client.Config{
 		Servers: []string{cluster.gateways[0].hostName + ":7400"}, Timeout: waitTimeout,
 		Credentials: credentials.NewDirectorySource(filepath.Join(cluster.credentialsDirectory, "admin")),
@@ -141,6 +141,22 @@ func TestStatefulSetKeepsItsLogWhilePodsAreReplaced(t *testing.T) {
 	}
 	cluster.startOneAtATime()
 	events.requireAllEvents(t)
+}
+
+// installCluster follows docs/containers.md. As on an operator's machine, the command reaches the voters only by other addresses than their own.
+func (c *podCluster) installCluster() {
+	var addresses []string
+	for _, voter := range c.voters {
+		c.startPod(voter)
+		addresses = append(addresses, voter.address+":7400")
+	}
+	requireNoError(c.t, os.WriteFile(c.hostsPath, nil, 0o644))
+	c.clusterID = runProgram(c.t, "", c.voters[0].root+"/quorlog", "cluster", "create", "--timeout", "1m",
+		"--credentials", filepath.Join(c.credentialsDirectory, "admin"), "--servers", strings.Join(addresses, ","))
+	for _, gateway := range c.gateways {
+		c.startPod(gateway)
+	}
+	c.waitUntilReady(c.listPods()...)
 }
 
 // startOneAtATime starts the gateways first, when no voter's name resolves. Without their freshness

@@ -55,12 +55,14 @@ type probe struct {
 }
 
 // listEnvironment expands $(NAME) as Kubernetes does.
-func (c containerSpec) listEnvironment(podName string) (environment []string) {
+func (c containerSpec) listEnvironment(podName, clusterID string) (environment []string) {
 	var replacements []string
 	for _, variable := range c.Env {
 		value := strings.NewReplacer(replacements...).Replace(variable.Value)
 		if variable.ValueFrom["fieldRef"]["fieldPath"] == "metadata.name" {
 			value = podName
+		} else if reference := variable.ValueFrom["configMapKeyRef"]; reference["name"] == "cluster" && reference["key"] == "id" {
+			value = clusterID
 		}
 		environment, replacements = append(environment, variable.Name+"="+value), append(replacements, "$("+variable.Name+")", value)
 	}

@@ -52,6 +52,8 @@ type podCluster struct {
 	// hostsPath is the /etc/hosts of the test's own mount namespace, for its client.
 	hostsPath  string
 	startCount int
+	// clusterID is the content of the ConfigMap.
+	clusterID string
 }
 
 func runProgram(t *testing.T, directory string, arguments ...string) string {
@@ -144,7 +146,7 @@ func (c *podCluster) startPod(p *pod) {
 	requireNoError(c.t, err)
 	defer log.Close()
 	p.command = exec.Command("sh", append([]string{"-c", podScript, p.name}, container.Args...)...)
-	p.command.Env = append(container.listEnvironment(p.name), "PATH="+os.Getenv("PATH"), "ADDRESS="+address, "ROOT="+p.root,
+	p.command.Env = append(container.listEnvironment(p.name, c.clusterID), "PATH="+os.Getenv("PATH"), "ADDRESS="+address, "ROOT="+p.root,
 		"WRITABLE_PATHS="+strings.Join(c.prepareVolumes(p), " "), "QUORLOG_MEMORY_LIMIT=1GiB", "QUORLOG_THREADS=2")
 	if security := p.spec.SecurityContext; hasAllUsers() {
 		p.command.Env = append(p.command.Env, fmt.Sprintf("USER_FLAG=--userspec=%d:%d", security.RunAsUser, security.FSGroup))
