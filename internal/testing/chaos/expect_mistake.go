@@ -2,8 +2,8 @@ package chaos
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -61,6 +61,13 @@ func expectOneNameHolder(voters selector) step {
 	})
 }
 
+// expectFirstNameHolder requires that the voters stay ready, and that their second machines are learners.
+func expectFirstNameHolder(voters selector) step {
+	return composeSteps(expectOneNameHolder(voters), expectEach(voters, func(r *run, original localcluster.Member) error {
+		return errors.Join(isRecovered.checkMember(r.ctx, original), r.waitForStatus(r.secondMachines[original.Name].Member, isLearner))
+	}))
+}
+
 // expectSecondNameHolder is expectOneNameHolder, and requires that the ready machine is the second.
 func expectSecondNameHolder(voters selector) step {
 	return composeSteps(expectOneNameHolder(voters), expectEach(voters, func(r *run, original localcluster.Member) error {
@@ -73,7 +80,7 @@ func expectSecondNameHolder(voters selector) step {
 
 // expectUndoneMistakes waits until those of the voters that had a mistake are ready, and have
 // committed a later append. Readiness alone proves nothing: a voter may not know yet that a
-// duplicate took its name. Like an operator, it restarts a voter whose status asks for that.
+// duplicate got its slot. Like an operator, it assigns a voter whose status asks for that.
 func expectUndoneMistakes(voters selector) step {
 	return func(r *run) error {
 		names := filterNames(voters(r), func(name string) bool { return r.disks[name].hasMistake })
@@ -84,7 +91,7 @@ func expectUndoneMistakes(voters selector) step {
 		requestID := rand.Text()
 		err := r.useClient(time.Second, func(producer *client.Client) error {
 			return r.waitUntil(strings.Join(names, ", ")+" ready and current", func() error {
-				if err := restartRetiredVoters(r, names); err != nil {
+				if err := assignLearners(r, names); err != nil {
 					return err
 				}
 				if laterAppend == nil {
@@ -105,15 +112,9 @@ func expectUndoneMistakes(voters selector) step {
 	}
 }
 
-// isRetired holds for a voter that has seen another process run under its name.
-var isRetired = statusCondition{"retired", func(s service.Status) bool {
-	return slices.ContainsFunc(s.Warnings, func(warning string) bool { return strings.Contains(warning, "stop the other and restart this one") })
-}}
-
-var restartRetiredVoters = applyToEach(func(r *run, member localcluster.Member) error {
-	if isRetired.checkMember(r.ctx, member) == nil {
-		r.logf("restart the retired %s", member.Name)
-		return r.cluster.Restart(member.Name)
+var assignLearners = applyToEach(func(r *run, member localcluster.Member) error {
+	if isLearner.checkMember(r.ctx, member) == nil {
+		return r.assignVoter(member.Name, member.Address)
 	}
 	return nil
 })

@@ -31,10 +31,10 @@ var (
 		lost.corruptions = nil
 		return localcluster.EmptyDirectory(directory)
 	})
-	// rollBackDisk restores what saveImages copied.
+	// rollBackDisk restores what saveImages copied, as a block-level image.
 	rollBackDisk = newDiskLossFault("roll back disk", func(_ *run, lost *disk, directory string) error {
 		lost.corruptions = nil
-		return errors.Join(localcluster.EmptyDirectory(directory), os.CopyFS(directory, os.DirFS(lost.imageDirectory)))
+		return errors.Join(localcluster.EmptyDirectory(directory), localcluster.CloneDirectory(directory, lost.imageDirectory))
 	})
 	corruptDisk = newDiskLossFault("corrupt disk", func(r *run, lost *disk, directory string) error {
 		added, err := corruptSegment(directory, r.random)
@@ -68,7 +68,7 @@ func saveImages(members selector) step {
 	saveImage := applyToEach(func(r *run, member localcluster.Member) error {
 		directory := filepath.Join(r.directory, "images", member.Name)
 		r.disks[member.Name].imageDirectory = directory
-		return errors.Join(os.RemoveAll(directory), r.runWhilePaused(member.Name, func() error { return copyDirectory(directory, member.DataDirectory) }))
+		return errors.Join(os.RemoveAll(directory), r.runWhilePaused(member.Name, func() error { return localcluster.CopyDirectory(directory, member.DataDirectory) }))
 	})
 	return repeatForEach(members, func(member selector) step { return injectFor(0, fault{name: "save image", start: saveImage}, member) })
 }

@@ -32,15 +32,16 @@ var (
 		stop: restartOnOwnDirectories,
 	}
 
-	// A duplicate is a second machine that takes the name of a running voter. It is discarded with its disk.
+	// A duplicate is a second machine with the name of a running voter. It is discarded with its disk.
 	duplicateWithEmptyDisk = newDuplicateFault("duplicate name with an empty disk", func(*run, localcluster.Member, *secondMachine) error { return nil })
 	duplicateWithCopy      = newDuplicateFault("duplicate name with a copied disk", func(r *run, original localcluster.Member, machine *secondMachine) error {
-		return r.runWhilePaused(original.Name, func() error { return copyDirectory(machine.DataDirectory, original.DataDirectory) })
+		return r.runWhilePaused(original.Name, func() error { return localcluster.CopyDirectory(machine.DataDirectory, original.DataDirectory) })
 	})
 	// duplicateWithClone copies the freshness marker too, as a clone of a running virtual machine does.
 	duplicateWithClone = newDuplicateFault("duplicate name with a cloned machine", func(r *run, original localcluster.Member, machine *secondMachine) error {
 		return r.runWhilePaused(original.Name, func() error {
-			return errors.Join(copyDirectory(machine.DataDirectory, original.DataDirectory), copyDirectory(machine.RuntimeDirectory, original.RuntimeDirectory))
+			return errors.Join(localcluster.CloneDirectory(machine.DataDirectory, original.DataDirectory),
+				localcluster.CopyDirectory(machine.RuntimeDirectory, original.RuntimeDirectory))
 		})
 	})
 
@@ -100,7 +101,7 @@ func newWrongDirectoryFault(name string, getSource func(r *run, name string) str
 		name: name, endsProcess: true, stop: restartOnOwnDirectories,
 		start: composeActions(markMistakes, applyToEach(func(r *run, member localcluster.Member) error {
 			directory := r.getScratchDirectory(member.Name)
-			if err := copyDirectory(directory, getSource(r, member.Name)); err != nil {
+			if err := localcluster.CloneDirectory(directory, getSource(r, member.Name)); err != nil {
 				return err
 			}
 			return r.restartOnWrongDirectory(member.Name, directory)

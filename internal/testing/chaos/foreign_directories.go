@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -36,7 +35,7 @@ type directorySource string
 const (
 	// sourceCommon is the cluster under test at the time of the fork.
 	sourceCommon directorySource = "common"
-	// sourceFork is a copy of that, which has committed other events under the same cluster ID.
+	// sourceFork is a block-level clone of that, which has committed other events under the same cluster ID.
 	sourceFork directorySource = "fork"
 	// sourceOther has its own cluster ID, and shares the archive of the cluster under test.
 	sourceOther directorySource = "other"
@@ -74,7 +73,11 @@ func buildForeignDirectories(r *run) error {
 		},
 		runSourceCluster(sourceFork, archive.Options{}, appendNumberedEvents("common-", commonEventCount)),
 		func(r *run) error {
-			return copyDirectory(filepath.Join(r.getSourceClusterDirectory(sourceCommon), "data"), filepath.Join(r.getSourceClusterDirectory(sourceFork), "data"))
+			var err error
+			for _, name := range sortedVoterNames {
+				err = errors.Join(err, localcluster.CloneDirectory(r.getSourceDirectory(sourceCommon, name), r.getSourceDirectory(sourceFork, name)))
+			}
+			return err
 		},
 		// Reboots give the fork higher terms and incarnations than the original has. Without one, its terms are equal.
 		runSourceCluster(sourceFork, archive.Options{}, rebootRepeatedly(drawElement(r.random, 0, 1, 3)), appendNumberedEvents(foreignIDPrefix, foreignEventCount)),
@@ -149,19 +152,7 @@ func (r *run) installCommonHistory(member localcluster.Member) error {
 		return nil
 	}
 	source := r.getSourceDirectory(sourceCommon, member.Name)
-	return errors.Join(copyDirectory(member.DataDirectory, source), os.RemoveAll(source))
-}
-
-// copyDirectory copies the content of source into destination. It leaves the preallocated part
-// of a segment unallocated, which os.CopyFS would write.
-func copyDirectory(destination, source string) error {
-	if err := os.MkdirAll(destination, 0o700); err != nil {
-		return err
-	}
-	if output, err := exec.Command("cp", "--recursive", "--sparse=always", source+"/.", destination).CombinedOutput(); err != nil {
-		return fmt.Errorf("copy %s to %s: %w: %s", source, destination, err, output)
-	}
-	return nil
+	return errors.Join(localcluster.CloneDirectory(member.DataDirectory, source), os.RemoveAll(source))
 }
 
 // expectNoForeignEvent reads the start of the log from each of the members, at both consistencies.

@@ -46,25 +46,34 @@ var crashScenarios = []Scenario{{
 		runCommand("recover", "--attest-not-restored"), expectProgress,
 	},
 }, {
-	Name:            "takeover",
-	Description:     "A new machine takes the leader's name at a new address. The old machine returns and stays retired.",
+	Name:            "replacement",
+	Description:     "A new machine gets the slot of the killed leader. The old machine returns and stays a learner.",
 	Targets:         []Target{noFailedAppend},
 	appendsToVoters: true,
 	steps: []step{
-		injectFault(kill, selectVoters("A")), startReplacement(selectVoters("A")), expectReadyReplacement,
+		injectFault(kill, selectVoters("A")), startReplacement(selectVoters("A")), assignSecondMachines(selectVoters("A")), expectReadyReplacement,
 		healMembers(selectVoters("A")), sleepFor(3 * time.Second),
-		expectStatus(needsOperator, selectVoters("A")), expectReadyReplacement,
+		expectStatus(isLearner, selectVoters("A")), expectReadyReplacement,
 		// Every majority now needs the new machine.
 		injectFault(kill, selectVoters("BC")), sleepFor(2 * time.Second), expectProgress,
 		killPermanently(selectVoters("A")), expectProgress,
 	},
 }, {
-	Name:        "takeover-of-running-voter",
-	Description: "A new machine waits for the name of a running voter until an operator takes it over. The old one retires and releases the name in gossip too.",
+	Name:        "replacement-of-running-voter",
+	Description: "A new machine waits beside a running voter until an operator assigns it the slot. The old one becomes a learner, and leaves gossip.",
 	Targets:     []Target{noFailedAppend, noElection},
 	steps: []step{
 		startReplacement(selectVoters("B")), sleepFor(5 * time.Second), expectWaitingReplacement, expectStatus(isRecovered, selectVoters("B")),
-		attestReplacement(selectVoters("B")), expectReadyReplacement, expectStatus(needsOperator, selectVoters("B")),
+		assignSecondMachines(selectVoters("B")), expectReadyReplacement, expectStatus(isLearner, selectVoters("B")),
 		expectListedReplacement, killPermanently(selectVoters("B")), expectProgress,
+	},
+}, {
+	Name:        "move-all-voters",
+	Description: "All five voters are replaced by empty machines at new addresses, one at a time. They then move again with their disks.",
+	Targets:     []Target{noFailedAppend},
+	usesClients: true,
+	steps: []step{
+		moveVoters(allVoters, false), expectReadyCluster, expectProgress,
+		moveVoters(allVoters, true), expectReadyCluster, expectProgress,
 	},
 }}

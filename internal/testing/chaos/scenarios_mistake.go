@@ -12,7 +12,8 @@ var mistakeScenarios = []Scenario{
 	newMistakeScenario("mistake-copied-directories", "Two voters restart on copies of other voters' data directories.",
 		saveImages(allVoters), injectFault(useCopiedDirectory, selectVoters("AB")), expectRejectedDirectory(selectVoters("AB")), expectProgress),
 	newMistakeScenario("mistake-moved-directories", "Two data directories move to new machines, where every majority needs them, and then back.",
-		injectFault(moveDirectory, selectVoters("AB")), expectOneNameHolder(selectVoters("AB")), expectProgressWithout(selectVoters("CD"))),
+		injectFault(moveDirectory, selectVoters("AB")), assignSecondMachines(selectVoters("AB")), expectSecondNameHolder(selectVoters("AB")),
+		expectProgressWithout(selectVoters("CD"))),
 	newMistakeScenario("mistake-stale-markers", "Three voters run with other runtime directories, and return to their old freshness markers. Then all reboot.",
 		injectDuring(composeSteps(expectReadyCluster, expectProgress), changeRuntimeDirectory, selectVoters("ABC")), expectReadyCluster, expectProgress,
 		injectFor(0, reboot, allVoters), expectReadyCluster),
@@ -27,17 +28,18 @@ var mistakeScenarios = []Scenario{
 	newDuplicateScenario("mistake-duplicate-empty", "an empty disk", duplicateWithEmptyDisk),
 	newDuplicateScenario("mistake-duplicate-copy", "a copy of its disk", duplicateWithCopy),
 	newDuplicateScenario("mistake-duplicate-clone", "a copy of its disk and of its freshness marker", duplicateWithClone),
-	newMistakeScenario("mistake-duplicate-takes-over", "Copies of two voters take their names during a pause, and help to commit. They are discarded after the originals resume.",
-		injectFault(duplicateWithCopy, selectVoters("AB")), injectFault(pause, selectVoters("AB")), expectSecondNameHolder(selectVoters("AB")),
+	newMistakeScenario("mistake-duplicate-assigned", "Copies of two voters get their slots during a pause, and help to commit. They are discarded after the originals resume.",
+		injectFault(duplicateWithCopy, selectVoters("AB")), injectFault(pause, selectVoters("AB")),
+		assignSecondMachines(selectVoters("AB")), expectSecondNameHolder(selectVoters("AB")),
 		healFault(pause), expectSecondNameHolder(selectVoters("AB")), expectProgressWithout(selectVoters("CD")), expectStatus(isRecovered, selectVoters("CD"))),
 	newMistakeScenario("mistake-old-host-returns", "A second machine replaces an isolated voter, which then returns with an empty disk.",
-		injectFault(isolate, selectVoters("A")), injectFault(duplicateWithEmptyDisk, selectVoters("A")), expectSecondNameHolder(selectVoters("A")),
+		injectFault(isolate, selectVoters("A")), injectFault(duplicateWithEmptyDisk, selectVoters("A")),
+		assignSecondMachines(selectVoters("A")), expectSecondNameHolder(selectVoters("A")),
 		healFault(isolate), expectSecondNameHolder(selectVoters("A")),
 		injectFor(0, wipeDisk, selectVoters("A")), expectSecondNameHolder(selectVoters("A")), expectProgress),
-	newMistakeScenario("mistake-parallel-replacements", "Three replacements with empty disks start at once while all five voters run. They are discarded in turn.",
-		// The pause makes the three takeovers simultaneous.
-		injectFault(pause, allVoters), injectFault(duplicateWithEmptyDisk, selectVoters("ABC")), sleepFor(500*time.Millisecond), healFault(pause),
-		expectOneNameHolder(selectVoters("ABC")), expectProgress,
+	newMistakeScenario("mistake-parallel-replacements", "Three replacements with empty disks are assigned at once while all five voters run. They are discarded in turn.",
+		injectFault(duplicateWithEmptyDisk, selectVoters("ABC")), assignSecondMachines(selectVoters("ABC")),
+		expectSecondNameHolder(selectVoters("ABC")), expectProgress,
 		repeatForEach(selectVoters("ABC"), func(voter selector) step { return composeSteps(healMembers(voter), expectUndoneMistakes(voter)) })),
 
 	newMistakeScenario("mistake-clock-steps", "The leader's wall clock steps a year ahead, and a year back. Another voter's is ahead during an election.",
@@ -78,6 +80,6 @@ func newForeignDirectoryScenario(name, origin string, mistake fault) Scenario {
 }
 
 func newDuplicateScenario(name, disk string, mistake fault) Scenario {
-	return newMistakeScenario(name, "Second machines take the names of the running leader and of another voter, each with "+disk+". They are then discarded.",
-		injectFault(mistake, selectVoters("AB")), expectOneNameHolder(selectVoters("AB")), expectProgress)
+	return newMistakeScenario(name, "Second machines start with the names of the running leader and of another voter, each with "+disk+". They are then discarded.",
+		injectFault(mistake, selectVoters("AB")), expectFirstNameHolder(selectVoters("AB")), expectProgress)
 }

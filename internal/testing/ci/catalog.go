@@ -29,7 +29,7 @@ const (
 )
 
 // secureScenarioNames also run with TLS and tokens.
-var secureScenarioNames = []string{"leader-killed", "leader-pauses", "takeover", "archive-replacement", "mistake-duplicate-takes-over", "random"}
+var secureScenarioNames = []string{"leader-killed", "leader-pauses", "replacement", "archive-replacement", "mistake-duplicate-assigned", "random"}
 
 // catalog collects jobs, and keeps the first error of the commands that list them.
 type catalog struct {

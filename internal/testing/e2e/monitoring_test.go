@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"regexp"
+	"strconv"
 	"testing"
 )
 
@@ -11,6 +13,12 @@ func TestMetricsFollowAppendsAndTheLossOfQuorum(t *testing.T) {
 	cluster := startCluster(t)
 	leader, replicas := cluster.findLeader()
 	gateway := cluster.GetMember("gateway-1")
+	// The first assignments are commits too.
+	cluster.waitForStatus(hasAllAssignments, leader)
+	metrics, err := cluster.GetMember(leader).SendRequest(t.Context(), http.MethodGet, "/metrics", nil)
+	requireNoError(t, err)
+	earlierCommitCount, err := strconv.Atoi(string(regexp.MustCompile(`\nquorlog_commit_duration_seconds_count (\d+)`).FindSubmatch(metrics)[1]))
+	requireNoError(t, err)
 	requireStatusCode(t, postEvent(t, gateway, "a"), http.StatusCreated)
 	requireStatusCode(t, postEvent(t, gateway, "b"), http.StatusCreated)
 	requireStatusCode(t, postEvent(t, gateway, "b"), http.StatusOK)
@@ -20,7 +28,8 @@ func TestMetricsFollowAppendsAndTheLossOfQuorum(t *testing.T) {
 		`quorlog_appends_total{result="stored"} 2`, `quorlog_appends_total{result="duplicate"} 1`, `quorlog_appends_total{result="request_id_conflict"} 1`,
 		"quorlog_append_duration_seconds_count 4", "\nquorlog_has_quorum 1", `quorlog_members{role="voter",state="alive"} 5`, "\nquorlog_phi{member=")
 	waitForBody(t, cluster.GetMember(leader).HTTPURL+"/metrics",
-		"\nquorlog_is_leader 1", "quorlog_end_offset 2", "quorlog_commit_duration_seconds_count 2", "\nquorlog_disk_free_bytes ")
+		"\nquorlog_is_leader 1", "quorlog_end_offset 2", fmt.Sprintf("quorlog_commit_duration_seconds_count %d\n", earlierCommitCount+2),
+		"\nquorlog_disk_free_bytes ")
 
 	requireNoError(t, cluster.Kill(replicas[:3]...))
 	waitForBody(t, gateway.HTTPURL+"/metrics", "\nquorlog_has_quorum 0", `quorlog_members{role="voter",state="dead"} 3`)

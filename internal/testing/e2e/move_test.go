@@ -3,11 +3,16 @@ package e2e
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
+
+func hasAllAssignments(status service.Status) bool {
+	return !slices.ContainsFunc(status.Assignments, func(assignment service.VoterAssignment) bool { return assignment.DirectoryID == 0 })
+}
 
 func TestAllVotersMoveUnderLoadWithoutAFailedAppend(t *testing.T) {
 	t.Parallel()

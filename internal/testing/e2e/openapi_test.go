@@ -145,6 +145,10 @@ func TestOpenAPIDescribesARunningCluster(t *testing.T) {
 	}
 	leader, _ := checker.cluster.findLeader()
 	checker.checkExchange(leader, "GET /readyz", "", 200)
+	checker.cluster.waitForStatus(hasAllAssignments, leader)
+	checker.checkExchange("voter-2", "PUT /v1/voters/0", `{"if_generation": 0}`, 200)
+	checker.checkExchange(leader, "PUT /v1/voters/1", `{"if_generation": 7, "address": "127.0.0.1:1"}`, 412)
+	checker.checkExchange("voter-2", "PUT /v1/voters/0", `{"if_generation": 0, "zone": "b"}`, 202)
 	for path, item := range checker.document.Paths.Map() {
 		for method, operation := range item.Operations() {
 			if !checker.succeededOperations[operation] {

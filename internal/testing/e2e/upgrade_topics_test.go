@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -43,7 +44,7 @@ func (c mixedCluster) requireReleasedReadersGetTopics() {
 func (c mixedCluster) requireReleasedTailDetectsARollback() {
 	names, image := c.ListMembers().ListNames(), localcluster.Config{Directory: c.t.TempDir()}
 	requireNoError(c.t, c.Terminate(names...))
-	copyDataDirectories(c.t.(*testing.T), c.config, image)
+	c.cloneVoterDirectories(c.config, image)
 	requireNoError(c.t, c.Restart(names...))
 	c.waitUntilReady()
 	c.appendToTopic("replaced", "scans")
@@ -55,7 +56,7 @@ func (c mixedCluster) requireReleasedTailDetectsARollback() {
 	for _, voter := range c.ListMembers().FilterByRole(service.RoleVoter) {
 		requireNoError(c.t, localcluster.EmptyDirectory(voter.DataDirectory))
 	}
-	copyDataDirectories(c.t.(*testing.T), image, c.config)
+	c.cloneVoterDirectories(image, c.config)
 	requireNoError(c.t, c.Reboot(names...))
 	c.waitUntilReady()
 	c.appendToTopic("replaced", "payments")
@@ -66,4 +67,10 @@ func (c mixedCluster) requireReleasedTailDetectsARollback() {
 func (c mixedCluster) appendToTopic(requestID, topic string) {
 	_, err := connectToMember(c.t, c.GetMember("gateway-1")).Append(c.t.Context(), requestID, client.Event{Topic: topic})
 	requireNoError(c.t, err)
+}
+
+func (c mixedCluster) cloneVoterDirectories(source, target localcluster.Config) {
+	for _, name := range c.ListMembers().FilterByRole(service.RoleVoter).ListNames() {
+		requireNoError(c.t, localcluster.CloneDirectory(filepath.Join(target.Directory, "data", name), filepath.Join(source.Directory, "data", name)))
+	}
 }
