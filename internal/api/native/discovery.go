@@ -32,12 +32,16 @@ func (c *discoveryCache) getSample(inspector service.Inspector) clientproto.Disc
 			}
 		}
 		status := inspector.GetStatus()
+		// A copy's voter has stored the original's addresses, and must not lead the copy's members there.
+		if status.Fork != nil && !slices.Contains(status.Voters, service.Endpoint{Name: status.Name, Address: status.Fork.Address}) {
+			status.Assignments, status.Voters = nil, nil
+		}
 		c.sample = clientproto.Discovery{Role: status.Role, Addresses: addresses, Origin: status.Origin, Assignments: status.Assignments}
 		if status.FeatureLevel < wire.FeatureLevel4 {
 			c.sample.Voters = status.Voters
 		}
-		if c.expiry = now.Add(discoveryCacheLifetime); status.Origin == nil {
-			c.expiry = now.Add(leaderlessCacheLifetime)
+		if c.expiry = now.Add(discoveryCacheLifetime); status.Origin == nil || len(addresses[service.RoleGateway]) < discoveryAddressesPerRole {
+			c.expiry = now.Add(incompleteCacheLifetime)
 		}
 	}
 	return c.sample

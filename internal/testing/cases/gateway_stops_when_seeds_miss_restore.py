@@ -6,7 +6,6 @@ import signal
 import time
 
 from harness import IS_CONTROL, Cluster, are_ready, create_archive_flags, expect, get_last_line, require, run_case, signal_members, start_members, stop_members, wait_until
-from lib_outdated_seeds import start_with_voters
 
 
 def check_gateway_keeps_serving():
@@ -20,7 +19,8 @@ def check_gateway_keeps_serving():
     start_members(cluster.voters)
     wait_until(lambda: are_ready(cluster.voters), "the restored voters to be ready")
     gateway = cluster.add_member("gateway")
-    start_with_voters(gateway, [cluster.voters[0], *seeds])
+    gateway.start_with_flags("--role", "gateway", "--name", gateway.name, "--listen", gateway.address,
+                             "--join", ",".join(member.address for member in [cluster.voters[0], *seeds]))
     gateway.append_events("restored", 5)
     signal_members([] if IS_CONTROL else seeds, signal.SIGCONT)
     time.sleep(8)

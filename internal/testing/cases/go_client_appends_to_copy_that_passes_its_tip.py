@@ -1,8 +1,6 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: a Go client reads a topic from production, and so knows a batch that a test copy of the cluster lacks. A gateway of the copy then gets the address of the
+"""Steps: a Go client reads a topic from production, and so knows a batch that a forked copy of the cluster lacks. A gateway of the copy then gets the address of the
 production gateway. The client appends, and 1.5 s later the copy's log grows beyond that batch's offset. No cluster has an archive.
-The client's read of the batch times out after 1 s because the copy's log is shorter. Its next request finds that the log has reached the offset, so it takes the batch
-for unreadable, and compares nothing.
 Expected: the append is stored in production, or fails.
 With CONTROL=1, the copy's log grows before the append."""
 import subprocess
@@ -10,14 +8,14 @@ import threading
 
 from harness import IS_CONTROL, Cluster, expect, require, run_case, start_process
 from lib_kafka import append_lines
-from lib_known import create_cold_copy, reuse_gateway_address
+from lib_known import create_cold_copy, fork_copy, reuse_gateway_address
 from lib_reads import append_lines as upload_lines, call_client
 
 
 def check_append_is_not_stored_in_copy():
     cluster = Cluster().start_until_ready()
     cluster.voters[0].append_events("common", 5)
-    copy = create_cold_copy(cluster).start_until_ready()
+    copy = fork_copy(create_cold_copy(cluster))
     gateway = cluster.add_member("gateway")
     cluster.start_until_ready()
     append_lines(cluster, "orders", range(10))

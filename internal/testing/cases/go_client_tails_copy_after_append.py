@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: a test copy of the cluster took other events. Three of its voters are stopped, so it has no leader, and its follower still runs at an address that a Go client has in
+"""Steps: a forked copy of the cluster took other events. Three of its voters are stopped, so it has no leader, and its follower still runs at an address that a Go client has in
 Config.Servers, before the production gateway. The client appends to production, and tails from the offset of its receipt.
 Expected: the tail returns the acknowledged event, or an error.
 Control: the copy's voters keep running, so that its follower names another leader."""
@@ -7,7 +7,7 @@ import json
 import time
 
 from harness import IS_CONTROL, Cluster, expect, run_case, run_required, stop_members, wait_until
-from lib_known import create_cold_copy, read_page
+from lib_known import create_cold_copy, fork_copy, read_page
 
 
 def check_tail_returns_acknowledged_event():
@@ -16,7 +16,7 @@ def check_tail_returns_acknowledged_event():
     copy = create_cold_copy(cluster)
     gateway, test_follower = cluster.add_member("gateway"), copy.add_member("follower")
     cluster.add_member("follower")
-    copy.start_until_ready().voters[0].append_events("load-test", 20)
+    fork_copy(copy).voters[0].append_events("load-test", 20)
     cluster.start_until_ready()
     wait_until(lambda: len(read_page(test_follower, "limit=1000") or {}) == 25, "the copy's follower to have 25 events")
     if not IS_CONTROL:

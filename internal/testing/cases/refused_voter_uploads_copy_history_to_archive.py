@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: a copy of the cluster runs as docs/operations.md prescribes, with new addresses and its own copy of the archive, and takes
+"""Steps: a block-level clone of the cluster runs at the same addresses, with its own copy of the archive, and takes
 appends. One production voter is then started by mistake on the copy's directory. The other voters refuse it, and the operator puts its own
 directory back, which is the documented remedy. Later all production disks are lost, and the operator restores from the production archive.
 Expected: the mistake changes no answer, so the restored log has production's events and none of the copy's.
@@ -9,26 +9,15 @@ import time
 
 from harness import (IS_CONTROL, Cluster, are_ready, create_archive_flags, expect, require, run_case, run_required, stop_members,
                      wait_until)
-from lib_known import get_attestation_flags
+from lib_clone import run_drill
 
 
 def check_archive_keeps_one_history():
     production = Cluster(voter_flags=create_archive_flags()).start_until_ready()
     acknowledged = production.voters[0].append_events("production", 10)
     production.wait_until_archived(10)
-    stop_members(production.members, signal.SIGTERM)
-    run_required("cp", "-a", "production", "copy")
     run_required("cp", "-a", "archive", "copy-archive")
-
-    copy = Cluster("copy", voter_flags=["--archive", "copy-archive", "--archive-interval", "200ms"])
-    for voter in copy.voters:
-        voter.start_process()
-    if not copy.voters[0].try_append(10, "copy-first"):
-        for voter in copy.voters:
-            run_required(voter.executable, "recover", "--servers", voter.address, *get_attestation_flags(voter))
-    copy.voters[0].append_events("copy", 20)
-    copy.wait_until_archived(20)
-    stop_members(copy.members, signal.SIGTERM)
+    copy = run_drill(production, voter_flags=["--archive", "copy-archive", "--archive-interval", "200ms"])
 
     production.start_until_ready()
     mistaken = production.voters[0]

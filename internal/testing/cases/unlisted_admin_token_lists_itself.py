@@ -32,6 +32,7 @@ def check_token_stays_refused():
     for voter in cluster.voters:
         shutil.rmtree(voter.data_directory)
         voter.replace_runtime_directory()
+    cluster.has_started = False  # The operator creates a new cluster.
     gateway = cluster.start_until_ready().gateways[0]
 
     def send_append():

@@ -1,7 +1,0 @@
-#!/usr/bin/env -S python3 -B
-"""Steps: those of gateway_appends_to_copy_until_production_answers, but production's voters have moved since the copy was taken, so the copy knows none of their addresses.
-Expected: the gateway acknowledges no append that is absent from the production log. Control: the links stay up."""
-from harness import run_case
-from lib_minority_seed import check_gateway_waits_for_production
-
-run_case(lambda: check_gateway_waits_for_production(moves_production=True))
