@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -50,8 +49,9 @@ func (c Config) getProfile() swim.Profile {
 type Service struct {
 	config Config
 	// mutex guards node, isInterrupted and the socket's read deadline. It is never held during I/O or a callback.
-	mutex sync.Mutex
-	node  *swim.Node
+	mutex         sync.Mutex
+	node          *swim.Node
+	seedAddresses []string
 	// isInterrupted is true while the read deadline is in the past.
 	isInterrupted bool
 
@@ -75,7 +75,7 @@ func New(config Config) *Service {
 	if keys := config.Dialer.Identity.Member; keys != nil {
 		s.envelopes = newEnvelopeCodec(keys)
 	}
-	s.node = newNode(config, config.SeedAddresses)
+	s.node, s.seedAddresses = newNode(config, config.SeedAddresses), config.SeedAddresses
 	return s
 }
 
@@ -92,19 +92,20 @@ func newNode(config Config, seedAddresses []string) *swim.Node {
 	return swim.New(nodeConfig, clock.Now())
 }
 
-// replaceNode begins a new process, because the record of one that has left is final. The voters
-// may have moved since the start, so their addresses are seeds too.
+// replaceNode begins a new process, because the record of one that has left is final.
 func (s *Service) replaceNode() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	seedAddresses := slices.Clone(s.config.SeedAddresses)
-	for _, voter := range s.node.ListEndpoints(service.RoleVoter) {
-		if voter.Name != s.config.Name {
-			seedAddresses = append(seedAddresses, voter.Address)
-		}
-	}
-	s.node = newNode(s.config, seedAddresses)
+	s.node = newNode(s.config, s.seedAddresses)
 	clear(s.watchCancels)
+}
+
+// SetSeeds replaces Config.SeedAddresses, because voters have moved.
+func (s *Service) SetSeeds(addresses []string) {
+	s.updateNode(func(now clock.Instant) {
+		s.seedAddresses = addresses
+		s.node.SetSeeds(now, addresses)
+	})
 }
 
 // RenewSignature must follow each reload of the credentials.

@@ -29,6 +29,17 @@ func newSeeds(addresses []string, now clock.Instant) []seed {
 	return seeds
 }
 
+// SetSeeds replaces Config.SeedAddresses. A seed that stays keeps its schedule.
+func (n *Node) SetSeeds(now clock.Instant, addresses []string) {
+	previous := n.seeds
+	n.seeds = newSeeds(addresses, now)
+	for i, added := range n.seeds {
+		if index := slices.IndexFunc(previous, func(s seed) bool { return s.address == added.address }); index >= 0 {
+			n.seeds[i] = previous[index]
+		}
+	}
+}
+
 func (n *Node) contactSeeds() {
 	for i := range n.seeds {
 		s := &n.seeds[i]

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
@@ -51,5 +52,27 @@ func (h *Host) runGossip(ctx context.Context) {
 	if h.Config.Role != service.RoleVoter {
 		defer StartComponent(h.searchVoters)()
 	}
+	defer StartComponent(h.updateSeeds)()
 	h.gossip.runWhileJoined(ctx, h.Membership.Run)
+}
+
+// updateSeeds keeps gossip connected after the voters have left the addresses in --voters and --join. A follower or gateway adds the
+// voters only while gossip lists none as alive, so that hundreds of members do not exchange their state with all five.
+func (h *Host) updateSeeds(ctx context.Context) {
+	var previous []string
+	for notify.Sleep(ctx, seedUpdateInterval) {
+		if h.Config.Role != service.RoleVoter && h.liveVoterCount.Load() > 0 {
+			continue
+		}
+		addresses := slices.Clone(h.Config.JoinAddresses)
+		for _, voter := range h.Uplink.ListVoters() {
+			if voter.Name != h.Config.Name {
+				addresses = append(addresses, voter.Address)
+			}
+		}
+		if len(addresses) > len(h.Config.JoinAddresses) && !slices.Equal(addresses, previous) {
+			previous = addresses
+			h.Membership.SetSeeds(addresses)
+		}
+	}
 }

@@ -40,6 +40,8 @@ type Host struct {
 	// log is nil before NewFeed.
 	log           *feed.Log
 	surveyWarning sync.Once
+	// liveVoterCount counts the other voters that gossip lists as alive or suspect.
+	liveVoterCount atomic.Int32
 	// foreignSeedWarning, unless nil, names the seeds that are in other clusters.
 	foreignSeedWarning atomic.Pointer[string]
 }
@@ -99,8 +101,15 @@ func Open(config Config) (*Host, error) {
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)
 	h.State = logstate.NewClient(h.Uplink)
-	voterAddresses := map[string]string{}
+	voterAddresses, liveVoters := map[string]string{}, map[string]bool{}
 	h.Membership.Subscribe(func(changed service.Member) {
+		if changed.Role == service.RoleVoter {
+			liveVoters[changed.Name] = true
+			if changed.State == service.Dead || changed.State == service.Left {
+				delete(liveVoters, changed.Name)
+			}
+			h.liveVoterCount.Store(int32(len(liveVoters)))
+		}
 		// A refresh redials at once. For a suspicion report, every member would dial a voter that is down.
 		if changed.Role == service.RoleVoter && (changed.State == service.Alive || changed.Address != voterAddresses[changed.Name]) {
 			voterAddresses[changed.Name] = changed.Address

@@ -42,3 +42,6 @@ const addressStoreInterval = 500 * time.Millisecond
 
 // listenLookupTimeout is how long a member with a stored listen address waits for the name server.
 const listenLookupTimeout = time.Second
+
+// seedUpdateInterval bounds how long a voter at a new address stays unknown to gossip.
+const seedUpdateInterval = 250 * time.Millisecond

@@ -29,9 +29,6 @@ func (g *Generator) Finish(outages ...checker.Outage) (Result, error) {
 	lastError := g.describeLastError()
 	fmt.Fprintln(g.config.Progress, "verifying")
 	err := g.waitForTails()
-	if errors.Is(err, ErrNoLeaderRead) && g.discoverMovedVoters(g.ctx) {
-		err = g.waitForTails()
-	}
 	g.stopClients()
 	record := g.collectRecord()
 	record.Outages = outages

@@ -34,8 +34,6 @@ type Generator struct {
 	workload workload
 	protocol appendProtocol
 	topology topology
-	// movedTopology, unless nil, is from after the voters of topology stopped answering.
-	movedTopology atomic.Pointer[topology]
 	// servers are the members that producers connect to.
 	servers []service.Member
 	// fallbackServerCount counts the last servers, which a producer uses only after a failure.
@@ -66,6 +64,8 @@ type Generator struct {
 	mutex       sync.Mutex
 	readers     []*reader
 	leaderships []checker.Leadership
+	// firstAssignments and assignments are the earliest and latest that a voter has stated.
+	firstAssignments, assignments service.VoterAssignments
 }
 
 // Run applies the load until config.Duration has passed or ctx ends, and returns the result of Finish.

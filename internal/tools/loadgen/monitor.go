@@ -14,7 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/tools/checker"
 )
 
-// watchVoter records the leaders that one voter reports.
+// watchVoter records the leaders that one voter reports, and makes the dialer follow the voters that move.
 func (g *Generator) watchVoter(address string) {
 	source := &session{dialer: g.dialer, addresses: []string{address}, timeout: readTimeout}
 	defer source.close()
@@ -22,7 +22,22 @@ func (g *Generator) watchVoter(address string) {
 		var status service.Status
 		if source.fetchDocument(g.ctx, clientproto.KindStatus, &status) == nil && status.Leader != nil {
 			g.addLeadership(checker.Leadership{Time: clock.Now(), Term: status.Term, Leader: *status.Leader})
+			g.recordAssignments(status.Assignments)
+		} else if status.State == service.StateRecovering {
+			source.close() // The process may have lost its slot.
 		}
+	}
+}
+
+func (g *Generator) recordAssignments(stated service.VoterAssignments) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.assignments) == 0 {
+		g.firstAssignments = stated
+	}
+	g.assignments = g.assignments.Merge(stated)
+	for slot, first := range g.firstAssignments {
+		g.dialer.currentAddresses.Store(first.Address, g.assignments[slot].Address)
 	}
 }
 

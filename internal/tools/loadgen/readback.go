@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,18 +15,7 @@ import (
 )
 
 func (g *Generator) newVoterSession(firstIndex int) *session {
-	current := cmp.Or(g.movedTopology.Load(), &g.topology)
-	return &session{dialer: g.dialer, addresses: current.listAddresses(service.RoleVoter, firstIndex), timeout: readTimeout}
-}
-
-// discoverMovedVoters asks Config.Servers for the voters again, and reports whether their addresses have changed.
-func (g *Generator) discoverMovedVoters(ctx context.Context) (hasMoved bool) {
-	discovered, err := discoverTopology(ctx, g.dialer, g.config.Servers, g.config.getAttemptTimeout())
-	if err != nil || slices.Equal(discovered.listAddresses(service.RoleVoter, 0), g.topology.listAddresses(service.RoleVoter, 0)) {
-		return false
-	}
-	g.movedTopology.Store(&discovered)
-	return true
+	return &session{dialer: g.dialer, addresses: g.topology.listAddresses(service.RoleVoter, firstIndex), timeout: readTimeout}
 }
 
 // fetchRecentOffset returns the end of the log on the first ready voter, or 0. A read at 0 may need the archive.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
@@ -17,11 +18,16 @@ type dialer struct {
 	// credentials is nil without TLS.
 	credentials *credentials.Client
 	resolver    transport.Resolver
+	// currentAddresses maps the first address of each voter slot to its present one.
+	currentAddresses sync.Map
 }
 
 func (d *dialer) dialNative(ctx context.Context, address string) (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	if current, isKnown := d.currentAddresses.Load(address); isKnown {
+		address = current.(string)
+	}
 	identity := &transport.Identity{Security: transport.Security{Client: d.credentials}}
 	return transport.Dialer{Identity: identity, Resolver: &d.resolver}.Dial(ctx, address, transport.ChannelClient)
 }

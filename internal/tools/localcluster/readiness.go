@@ -114,7 +114,7 @@ func pollUntilSuccess(ctx context.Context, check func() error) error {
 func (c *Cluster) WaitForLeader(ctx context.Context) (service.Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	voters := c.planned.FilterByRole(service.RoleVoter)
+	voters := c.ListMembers().FilterByRole(service.RoleVoter)
 	leaders := make(chan service.Status, len(voters))
 	for _, voter := range voters {
 		go func() {
