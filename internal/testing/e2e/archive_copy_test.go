@@ -7,7 +7,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-// The copy has removed its batch at the others' commit position, and only its own archive has it.
+// The fork has removed its batch at the others' commit position, and only its own archive has it.
 func TestVoterOfACopyIsRefusedAlthoughItCannotReadItsArchivedBatches(t *testing.T) {
 	t.Parallel()
 	ownConfig, otherConfig := planArchiveCluster(t, newArchiveDirectory(t)), planArchiveCluster(t, newArchiveDirectory(t))
@@ -23,7 +23,7 @@ func TestVoterOfACopyIsRefusedAlthoughItCannotReadItsArchivedBatches(t *testing.
 	pair.own.waitForStatus(hasArchived(pair.own.appendFiller(1)))
 
 	pair.installOtherDirectory("voter-1")
-	pair.own.waitForStatus(hasWarning("cannot read the archived batch"), "voter-1")
+	pair.own.waitForStatus(hasWarning("is not part of this cluster"), "voter-1")
 	pair.own.appendFiller(1)
 	requireNoError(t, pair.own.Wipe("voter-1"))
 	pair.own.waitForStatus(func(s service.Status) bool { return s.IsReady && s.EndOffset == 2 })
