@@ -30,6 +30,7 @@ type appendOptions struct {
 	producerTime             string
 	isWhole, isJSON          bool
 	isDataNull               bool
+	allowsPartialAppends     bool
 }
 
 func newAppendCommand() *cobra.Command {
@@ -61,6 +62,7 @@ With --request-id-field or --input-format jsonl, each line has its own request I
 	flags.StringVarP(&options.file, "file", "f", "", "read `FILE` instead of standard input")
 	flags.BoolVar(&options.isWhole, "whole", false, "store the input's exact bytes as one event")
 	flags.Var(&options.inputFormat, "input-format", "jsonl appends the events that read --format jsonl printed; raw stores each line as it is, even if it is part of a JSON document")
+	flags.BoolVar(&options.allowsPartialAppends, "allow-partial-appends", false, "import exported lines without append_count, as earlier releases and the HTTP API print them")
 	flags.Var(&options.requestIDField, "request-id-field", "take each request ID from this `FIELD` of the JSON line; /outer/inner names a nested one")
 	flags.StringVar(&options.requestIDPrefix, "request-id-prefix", "", "`PREFIX` of each request ID that is taken from the input")
 	flags.Var(&options.keyField, "key-field", "take each key from this `FIELD` of the JSON line")
@@ -140,6 +142,8 @@ func (o *appendOptions) checkFlags(flags *pflag.FlagSet, isWhole, hasInputIDs bo
 		return fmt.Errorf("--input-format jsonl takes the events' fields from the input; remove --%s", eventFlags[index])
 	case isImport && isWhole:
 		return errors.New("--input-format jsonl reads the lines of --file or of standard input; remove DATA, --whole and --null-data")
+	case o.allowsPartialAppends && !isImport:
+		return errors.New("--allow-partial-appends applies to an export; pass --input-format jsonl")
 	case o.requestIDPrefix != "" && !hasInputIDs:
 		return errors.New("--request-id-prefix applies to request IDs in the input; pass --request-id-field, or --input-format jsonl without --request-id")
 	case flags.Changed("request-id"):
@@ -160,7 +164,10 @@ func (o *appendOptions) sendInput(input io.Reader, isWhole bool, template client
 	case o.inputFormat.value == formatRaw:
 		return readLines(input, sender.sendData)
 	case o.inputFormat.value == formatJSONLines:
-		importer := recordImporter{topic: o.topic, keepsRequestIDs: o.requestID == "", send: sendWithPrefix}
+		importer := recordImporter{topic: o.topic, keepsRequestIDs: o.requestID == "", allowsPartialAppends: o.allowsPartialAppends, send: sendWithPrefix}
+		importer.kafkaIDs.findRequest = func(requestID string) (client.Receipt, error) {
+			return kafkaBatches.findRequest(o.requestIDPrefix + requestID)
+		}
 		if o.requestIDPrefix == "" {
 			importer.kafkaBatches = kafkaBatches
 		}

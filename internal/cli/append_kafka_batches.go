@@ -4,21 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
+	"math"
 	"slices"
 	"strconv"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/event"
 )
-
-// copiedKafkaID matches the results of formatCopiedKafkaID.
-var copiedKafkaID = regexp.MustCompile(`^kafka/(.+)@([0-9]{1,18})$`)
-
-// formatCopiedKafkaID returns the request ID under which an import stores the event at offset of a Kafka batch.
-func formatCopiedKafkaID(batchName string, offset client.Offset) string {
-	return fmt.Sprintf("kafka/%s@%d", batchName, offset)
-}
 
 // kafkaBatchFinder recognizes exported events of Kafka producers that the cluster already has. An import
 // gives those new request IDs, so the cluster would not see them as duplicates.
@@ -74,11 +66,15 @@ func (f *kafkaBatchFinder) skipIfStored(record *client.Record) (isStored bool, e
 // skipIfOriginalIsStored reports whether record is the copy of an event of a Kafka batch that the cluster has.
 func (f *kafkaBatchFinder) skipIfOriginalIsStored(record client.Record) (isStored bool, err error) {
 	parts := copiedKafkaID.FindStringSubmatch(record.RequestID)
-	if parts == nil || record.AppendPosition.Count > 0 {
+	if parts == nil || record.AppendPosition.Count > 1 {
 		return false, nil
 	}
-	offset, _ := strconv.ParseUint(parts[2], 10, 64) // It has at most 18 digits.
-	isStored, err = f.skipIfStored(&client.Record{RequestID: event.KafkaIDPrefix + parts[1], Offset: client.Offset(offset), Event: record.Event})
+	number, _ := strconv.ParseUint(parts[3], 10, 64) // It has at most 18 digits.
+	original := client.Record{RequestID: event.KafkaIDPrefix + parts[1], Offset: client.Offset(number), Event: record.Event}
+	if parts[2] == "#" {
+		original.AppendPosition = event.AppendPosition{Index: uint32(min(number, math.MaxUint32)), Count: math.MaxUint32}
+	}
+	isStored, err = f.skipIfStored(&original)
 	if errors.Is(err, client.ErrRequestIDConflict) || errors.Is(err, client.ErrForbidden) {
 		// An import by v0.2.0 may have stored the copy beside the batch. The cluster then compares the append with that copy.
 		if _, findErr := f.findRequest(record.RequestID); findErr == nil {

@@ -19,7 +19,10 @@ type recordImporter struct {
 	topic string
 	// keepsRequestIDs is false if each event is an append with a derived request ID.
 	keepsRequestIDs bool
-	send            sendFunc
+	// allowsPartialAppends accepts exported lines without append_count.
+	allowsPartialAppends bool
+	send                 sendFunc
+	kafkaIDs             kafkaIDSelector
 	// kafkaBatches is nil if the events are stored again in any case.
 	kafkaBatches *kafkaBatchFinder
 	decoder      eventjson.RecordDecoder
@@ -52,6 +55,10 @@ func (i *recordImporter) addLine(lineNumber int, line []byte) error {
 	if !i.keepsRequestIDs {
 		return i.send(lineNumber, "", record.Event)
 	}
+	if record.AppendPosition.Count == 0 && i.decoder.HasOffset() && !i.allowsPartialAppends {
+		return fmt.Errorf("line %d: the event at offset %d has no append_count, so it may be only a part of the append %q, which would block the whole append for ever; "+
+			"export again with this release's `quorlog read`, or pass --allow-partial-appends if no --from, --limit, filter or failure has cut an append", lineNumber, record.Offset, record.RequestID)
+	}
 	// Clients cannot use a Kafka batch's ID, and such a batch may exceed the limits of an append.
 	if suffix, isReserved := strings.CutPrefix(record.RequestID, event.KafkaIDPrefix); isReserved {
 		if i.kafkaBatches != nil {
@@ -59,10 +66,10 @@ func (i *recordImporter) addLine(lineNumber int, line []byte) error {
 				return addLineNumber(lineNumber, err)
 			}
 		}
-		record.RequestID, record.AppendPosition = formatCopiedKafkaID(suffix, record.Offset), event.AppendPosition{}
-	} else if i.decoder.IsAppendPositionUnknown() {
-		return fmt.Errorf("line %d: request ID %q may lack events, because a token with --topics exported it from a member of v0.2.0; "+
-			"export again from upgraded members or with a token without --topics, or pass --request-id to store the events under new IDs", lineNumber, record.RequestID)
+		if record.RequestID, err = i.kafkaIDs.selectRequestID(suffix, &record); err != nil {
+			return addLineNumber(lineNumber, err)
+		}
+		record.AppendPosition = event.AppendPosition{Count: 1}
 	} else if i.kafkaBatches != nil {
 		if isStored, err := i.kafkaBatches.skipIfOriginalIsStored(record); isStored || err != nil {
 			return addLineNumber(lineNumber, err)
@@ -72,7 +79,7 @@ func (i *recordImporter) addLine(lineNumber int, line []byte) error {
 		return addLineNumber(lineNumber, err)
 	}
 	// Files whose ranges overlap repeat an append, which is a duplicate and not a continuation.
-	if isRepeat := record.Offset <= i.lastOffset; record.RequestID != i.requestID || isRepeat {
+	if isRepeat := record.Offset <= i.lastOffset; record.RequestID != i.requestID || isRepeat || len(i.events) == 0 {
 		if err := i.sendAppend(); err != nil {
 			return err
 		}

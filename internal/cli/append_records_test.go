@@ -10,6 +10,33 @@ import (
 	"github.com/quorlog/quorlog/client"
 )
 
+func newKafkaIDSelector(storedIDs ...string) kafkaIDSelector {
+	return kafkaIDSelector{findRequest: func(requestID string) (client.Receipt, error) {
+		if slices.Contains(storedIDs, requestID) {
+			return client.Receipt{}, nil
+		}
+		return client.Receipt{}, client.ErrNotFound
+	}}
+}
+
+func TestImportRefusesExportedLinesWithoutAppendCount(t *testing.T) {
+	for fields, isRefused := range map[string]bool{
+		`"offset":0,`: true, `"offset":7,"append_position_unknown":true,`: true, `"offset":0,"append_count":1,`: false, ``: false,
+	} {
+		for _, requestID := range []string{"a", "~kafka/a"} {
+			isSent := false
+			importer := recordImporter{keepsRequestIDs: true, kafkaIDs: newKafkaIDSelector(), send: func(int, string, ...client.Event) error {
+				isSent = true
+				return nil
+			}}
+			err := importer.importRecords(strings.NewReader(fmt.Sprintf(`{%s"request_id":%q,"data_text":""}`, fields, requestID)))
+			if isSent == isRefused || strings.Contains(fmt.Sprint(err), "--allow-partial-appends") != isRefused {
+				t.Errorf("%s of %s: sent is %t with error %v, expected %t", fields, requestID, isSent, err, !isRefused)
+			}
+		}
+	}
+}
+
 func TestImportRebuildsAppends(t *testing.T) {
 	for name, test := range map[string]struct {
 		// lines has an offset, a request ID and an optional INDEX/COUNT or ? for each line, whose data is the offset.
@@ -24,8 +51,11 @@ func TestImportRebuildsAppends(t *testing.T) {
 		"cut at the end":        {[]string{"0 a", "1 b 0/3", "2 b 1/3"}, []string{"a 0"}, `line 2: request ID "b" lacks its events after offset 2`},
 		"cut at the start":      {[]string{"2 b 1/2", "3 c"}, nil, `line 1: request ID "b" lacks its events before offset 2`},
 		"filtered last event":   {[]string{"0 a 0/2", "2 b"}, nil, `line 1: request ID "a" lacks its events after offset 0`},
-		"part of a Kafka batch": {[]string{"5 ~kafka/7 1/3"}, []string{"kafka/7@5 5"}, ""},
-		"unknown position":      {[]string{"0 ~kafka/7 ?", "1 a", "2 b ?"}, []string{"kafka/7@0 0"}, `line 3: request ID "b" may lack events`},
+		"part of a Kafka batch": {[]string{"5 ~kafka/7 1/3"}, []string{"kafka/7#1 5"}, ""},
+		"resent Kafka batch":    {[]string{"4 ~kafka/7 0/1", "9 ~kafka/7 0/1"}, []string{"kafka/7#0 4", "kafka/7#0 9"}, ""},
+		"copied by offset":      {[]string{"0 ~kafka/old 0/2", "1 ~kafka/old 1/2"}, []string{"kafka/old#0 0", "kafka/old@1 1"}, ""},
+		"copied by index":       {[]string{"4 ~kafka/new", "5 ~kafka/new"}, []string{"kafka/new@4 4", "kafka/new#1 5"}, ""},
+		"unknown position":      {[]string{"0 ~kafka/7 ?", "1 a", "2 b ?"}, []string{"kafka/7@0 0", "a 1", "b 2"}, ""},
 		"invalid later line":    {[]string{"0 a", "1 b", "x b"}, []string{"a 0"}, "line 3: "},
 	} {
 		var input strings.Builder
@@ -40,7 +70,7 @@ func TestImportRebuildsAppends(t *testing.T) {
 			fmt.Fprintf(&input, `{"offset":%s,"request_id":%q,"data_text":%[1]q%[3]s}`+"\n", offset, requestID, position)
 		}
 		var appends []string
-		importer := recordImporter{keepsRequestIDs: true, send: func(_ int, description string, events ...client.Event) error {
+		importer := recordImporter{keepsRequestIDs: true, allowsPartialAppends: true, kafkaIDs: newKafkaIDSelector("kafka/old@1", "kafka/new#1"), send: func(_ int, description string, events ...client.Event) error {
 			for _, sent := range events {
 				description += " " + string(sent.Data)
 			}
@@ -61,7 +91,7 @@ func TestImportSkipsTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 	}
 	var steps []string
 	importer := recordImporter{
-		keepsRequestIDs: true,
+		keepsRequestIDs: true, allowsPartialAppends: true, kafkaIDs: newKafkaIDSelector(),
 		send: func(_ int, requestID string, _ ...client.Event) error {
 			steps = append(steps, "send "+requestID)
 			return nil
@@ -81,7 +111,7 @@ func TestImportSkipsTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 			countDuplicate: func(receipt client.Receipt) { steps = append(steps, fmt.Sprint("skip ", receipt.Offset)) },
 		},
 	}
-	expected := []string{"find ~kafka/a", "skip 0", "skip 1", "find ~kafka/b", "send kafka/b@2", "find ~kafka/c", "skip 9", "send kafka/b@3"}
+	expected := []string{"find ~kafka/a", "skip 0", "skip 1", "find ~kafka/b", "send kafka/b@2", "send kafka/b@3", "find ~kafka/c", "skip 9"}
 	if err := importer.importRecords(strings.NewReader(input.String())); err != nil || !slices.Equal(steps, expected) {
 		t.Fatalf("got %q and error %v, expected %q", steps, err, expected)
 	}
@@ -103,6 +133,8 @@ func TestImportSkipsCopiesOfTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 		"original offsets":         {[]string{"kafka/a@4 4", "kafka/a@5 5"}, []string{"skip 4", "skip 5"}, nil},
 		"part of a batch":          {[]string{"kafka/a@5 5"}, []string{"skip 5"}, nil},
 		"resent at other offsets":  {[]string{"kafka/a@20 4", "kafka/a@21 5"}, []string{"skip 4", "skip 5"}, nil},
+		"indexes":                  {[]string{"kafka/a#1 5", "kafka/a#0 4"}, []string{"skip 5", "skip 4"}, nil},
+		"index beyond the batch":   {[]string{"kafka/a#2 6"}, nil, client.ErrRequestIDConflict},
 		"missing batch":            {[]string{"kafka/b@4 4"}, []string{"send kafka/b@4"}, nil},
 		"other content":            {[]string{"kafka/a@4 edited"}, nil, client.ErrRequestIDConflict},
 		"edited copy is stored":    {[]string{"kafka/a@5 edited"}, []string{"send kafka/a@5"}, nil},
@@ -115,7 +147,7 @@ func TestImportSkipsCopiesOfTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 		}
 		var steps []string
 		importer := recordImporter{
-			keepsRequestIDs: true,
+			keepsRequestIDs: true, allowsPartialAppends: true, kafkaIDs: newKafkaIDSelector(),
 			send: func(_ int, requestID string, _ ...client.Event) error {
 				steps = append(steps, "send "+requestID)
 				return nil

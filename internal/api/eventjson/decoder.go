@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -95,32 +96,40 @@ func (a *eventArray) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 // RecordDecoder decodes what an Encoder wrote. The zero value is ready to use.
 type RecordDecoder struct {
 	object struct {
-		Offset                  event.Offset `json:"offset"`
-		RequestID               string       `json:"request_id"`
-		Timestamp               textField    `json:"timestamp"`
-		Writer                  textField    `json:"writer"`
-		AppendIndex             uint32       `json:"append_index"`
-		AppendCount             uint32       `json:"append_count"`
-		IsAppendPositionUnknown bool         `json:"append_position_unknown"`
+		Offset      event.Offset `json:"offset"`
+		RequestID   string       `json:"request_id"`
+		Timestamp   textField    `json:"timestamp"`
+		Writer      textField    `json:"writer"`
+		AppendIndex uint32       `json:"append_index"`
+		AppendCount uint32       `json:"append_count"`
+		// IsAppendPositionUnknown is in some exports of v0.3.0, in place of AppendCount.
+		IsAppendPositionUnknown bool `json:"append_position_unknown"`
 		eventObject
 	}
 }
 
-// IsAppendPositionUnknown reports whether the last decoded line was written with Encoder.IsAppendPositionUnknown.
-func (d *RecordDecoder) IsAppendPositionUnknown() bool { return d.object.IsAppendPositionUnknown }
+// absentOffset is the offset of a line without one. No log reaches it.
+const absentOffset = math.MaxUint64
+
+// HasOffset reports whether the last decoded line has an offset, and so was read from a log.
+func (d *RecordDecoder) HasOffset() bool { return d.object.Offset != absentOffset }
 
 // DecodeRecord returns a record without Timestamp and Writer, which is valid until the next call.
-// Its errors are *problem.Error.
+// Its AppendPosition.Count is the line's append_count, which may be 1. Its errors are *problem.Error.
 func (d *RecordDecoder) DecodeRecord(line []byte) (event.Record, error) {
 	object := &d.object
-	object.Offset, object.RequestID, object.AppendIndex, object.AppendCount, object.IsAppendPositionUnknown = 0, "", 0, 0, false
+	object.Offset, object.RequestID, object.AppendIndex, object.AppendCount = absentOffset, "", 0, 0
 	object.reset()
 	if err := unmarshalLine(line, object, recordSyntax); err != nil {
 		return event.Record{}, err
 	}
 	converted, err := object.convertToEvent(0)
 	position := event.AppendPosition{Index: object.AppendIndex, Count: object.AppendCount}
-	return event.Record{Event: converted, Offset: object.Offset, RequestID: object.RequestID, AppendPosition: position}, err
+	record := event.Record{Event: converted, RequestID: object.RequestID, AppendPosition: position}
+	if d.HasOffset() {
+		record.Offset = object.Offset
+	}
+	return record, err
 }
 
 // unmarshalLine does not use encoding/json, which replaces invalid UTF-8 and lone surrogates with

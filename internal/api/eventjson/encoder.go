@@ -28,8 +28,6 @@ type Encoder struct {
 	Encoding Encoding
 	// IncludesAppendPosition adds the fields with which an import recognizes a part of an append.
 	IncludesAppendPosition bool
-	// IsAppendPositionUnknown replaces those fields with one that makes an import refuse the event's request ID.
-	IsAppendPositionUnknown bool
 	// Flush, unless nil, receives a buffer with less than MaxPieceBytes of free capacity, even in
 	// the middle of an event. It returns the buffer in which to continue.
 	Flush func(buffer []byte) []byte
@@ -52,11 +50,11 @@ func (e *Encoder) AppendView(buffer []byte, record *event.RecordView) []byte {
 	buffer = strconv.AppendUint(append(buffer, `{"offset":`...), uint64(record.Offset), 10)
 	buffer = appendText(e, append(buffer, `,"request_id":`...), record.RequestID)
 	buffer = append(append(append(buffer, `,"timestamp":"`...), e.timestampText...), '"')
-	if position := record.AppendPosition; e.IsAppendPositionUnknown {
-		buffer = append(buffer, `,"append_position_unknown":true`...)
-	} else if e.IncludesAppendPosition && position.Count > 0 {
-		buffer = strconv.AppendUint(append(buffer, `,"append_index":`...), uint64(position.Index), 10)
-		buffer = strconv.AppendUint(append(buffer, `,"append_count":`...), uint64(position.Count), 10)
+	if position := record.AppendPosition; e.IncludesAppendPosition {
+		if position.Count > 0 {
+			buffer = strconv.AppendUint(append(buffer, `,"append_index":`...), uint64(position.Index), 10)
+		}
+		buffer = strconv.AppendUint(append(buffer, `,"append_count":`...), uint64(max(position.Count, 1)), 10)
 	}
 	if record.Topic != "" {
 		buffer = appendText(e, append(buffer, `,"topic":`...), record.Topic)
