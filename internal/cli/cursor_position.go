@@ -41,6 +41,9 @@ func findCursorPosition(ctx context.Context, cluster *client.Client, since time.
 	}
 	// Events with earlier timestamps may still commit at the end of the log.
 	page, err := cluster.Read(ctx, client.ReadRequest{Since: since, Until: since, Limit: 1, Wait: logTimeTimeout, Consistency: client.ConsistencyLeader})
+	if len(page.Records) > 0 {
+		return page.Records[0].Offset, nil // Its timestamp may be too low.
+	}
 	if err == nil && !page.IsUntilReached {
 		err = errTimeInFuture
 	}

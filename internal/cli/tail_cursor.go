@@ -78,6 +78,10 @@ func waitForCursorPosition(ctx context.Context, cluster *client.Client, start cl
 		if err != nil {
 			return 0, err
 		}
+		// The empty period has events only if their timestamps may be too low.
+		if len(page.Records) > 0 {
+			return page.Records[0].Offset, nil
+		}
 		offset = page.NextOffset
 	}
 	return offset, nil

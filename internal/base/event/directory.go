@@ -35,15 +35,18 @@ func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch,
 		e.topics.addAppend(request)
 	}
 	encoder := wire.Encoder{Buffer: header}
-	if topicList := e.topics.encodeTopicList(); len(topicList) > 0 || writerRunsLength > 0 {
+	if topicList := e.topics.encodeTopicList(); len(topicList) > 0 || writerRunsLength > 0 || draft.LatestTime != 0 {
 		encoder.PutBytes(topicList)
 		finishDirectoryEntry(&encoder, 0, writerRunsLength, 0)
 	}
 	const maxEntryOverheadBytes = 16
-	freeBytes := MaxBatchBytes - len(encoder.Buffer) - len(e.entries.Buffer) - writerRunsLength - payloadBytes - maxEntryOverheadBytes
+	freeBytes := MaxBatchBytes - len(encoder.Buffer) - len(e.entries.Buffer) - writerRunsLength - payloadBytes - maxEntryOverheadBytes - latestTimeEntryBytes
 	if summary := e.topics.encodeSummary(); len(summary) > 0 && len(summary) <= freeBytes {
 		encoder.PutBytes(summary)
 		finishDirectoryEntry(&encoder, 0, 0, partitionSummaryKind)
+	}
+	if draft.LatestTime != 0 && freeBytes >= 0 {
+		encodeLatestTimeEntry(&encoder, draft.LatestTime)
 	}
 	return append(encoder.Buffer, e.entries.Buffer...)
 }

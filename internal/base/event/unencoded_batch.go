@@ -16,6 +16,8 @@ type UnencodedBatch struct {
 	Term        Term
 	CommitIndex Index
 	Timestamp   Timestamp
+	// LatestTime, unless zero, is what Batch.GetLatestTime returns. It needs Appends and feature level 4.
+	LatestTime Timestamp
 	// FeatureLevel is the level that a reader of the batch must support. Zero means 1.
 	// It is 1 with Appends, because clients of every release parse the batches that have events.
 	FeatureLevel wire.FeatureLevel

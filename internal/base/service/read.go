@@ -25,6 +25,7 @@ const (
 type ReadRequest struct {
 	From event.Offset
 	// Since, unless zero, replaces From with the first offset whose timestamp is not before it.
+	// Package readfilter starts earlier if the voters' clocks disagreed at that time.
 	Since time.Time
 	// Until, unless zero, ends the read before the first event whose timestamp is not before it.
 	Until time.Time

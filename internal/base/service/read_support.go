@@ -4,7 +4,15 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
 )
+
+// BatchTime has the offsets of a committed batch, and its event.Batch.GetLatestTime.
+type BatchTime struct {
+	FirstOffset, EndOffset event.Offset
+	LatestTime             event.Timestamp
+}
 
 // ReadSupport is what the reads of all of a member's clients share besides the Reader. The zero value is ready to use.
 type ReadSupport struct {
@@ -20,6 +28,8 @@ type ReadSupport struct {
 	TailCount, FilteredTailCount atomic.Int64
 	// SlowKeys are looked up with one read of the log at a time.
 	SlowKeys SlowKeySet
+	// LastBatchTime describes the batch that a read by time inspected last.
+	LastBatchTime atomic.Pointer[BatchTime]
 	// SentBytes and MemoryWaitCount are totals since the member started.
 	SentBytes, MemoryWaitCount atomic.Int64
 }

@@ -15,6 +15,9 @@ import (
 // The parallel reads of a lookup by key are charged to memory.
 func NewSource(log service.Reader, support *service.ReadSupport, memory *budget.Budget, request service.ReadRequest) service.Reader {
 	source := log
+	if !request.Since.IsZero() {
+		source = sinceReader{Reader: log, support: support}
+	}
 	if !request.Filter.IsZero() {
 		source = coalescingReader{Reader: source, tailCount: &support.FilteredTailCount}
 	}

@@ -155,6 +155,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
+		EstimateLatestTime: c.wallClocks.estimateLatestTime,
 		FindPartitionCount: func(topic string) int { return c.state.FindPartitionCount(topic) },
 		GroupReplies:       func(deliver func()) { c.uplinkServer.GroupReplies(deliver) }, ConfirmCommit: leaderService{consensus: c}.ConfirmCommit,
 		GetAppendRefusal: c.tieredLog.getAppendRefusal,

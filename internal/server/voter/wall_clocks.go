@@ -28,6 +28,9 @@ type wallClocks struct {
 
 	mutex sync.Mutex
 	clock *logclock.Clock
+	// stepGuard is used only by a single voter. heldStep is what it held back from the last selected timestamp.
+	stepGuard logclock.StepGuard
+	heldStep  time.Duration
 }
 
 func newWallClocks(names []string, self raft.VoterID, readWallClock func() time.Time) *wallClocks {
@@ -67,13 +70,16 @@ func (w *wallClocks) receiveReading(sender raft.VoterID, payload []byte) error {
 func (w *wallClocks) selectTimestamp(now clock.Instant, logTime event.Timestamp) event.Timestamp {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.clock.SelectTimestamp(now, w.readWallTime(), logTime)
+	var trustedTime event.Timestamp
+	trustedTime, w.heldStep = w.readTrustedTimeLocked(logTime)
+	return w.clock.SelectTimestamp(now, trustedTime, logTime)
 }
 
 func (w *wallClocks) measureSkew(logTime event.Timestamp) logclock.Skew {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.clock.MeasureSkew(clock.Now(), w.readWallTime(), logTime)
+	trustedTime, _ := w.readTrustedTimeLocked(logTime)
+	return w.clock.MeasureSkew(clock.Now(), trustedTime, logTime)
 }
 
 func (w *wallClocks) listWarnings(logTime event.Timestamp) (warnings []string) {
@@ -92,7 +98,7 @@ func (w *wallClocks) listWarnings(logTime event.Timestamp) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("the log's last timestamp, %s, is ahead of the voters' clocks, and new events get that timestamp until the clocks reach it; check their time synchronization",
 			logTime.Time().Format(time.RFC3339)))
 	}
-	return warnings
+	return append(warnings, w.listStepWarnings(logTime)...)
 }
 
 // exchangeReadings sends this voter's reading on each control connection until ctx ends.

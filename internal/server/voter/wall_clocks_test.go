@@ -146,12 +146,19 @@ func TestWrongClocksOfAMinorityDoNotMoveTheLogTime(t *testing.T) {
 	voters[0].expectCorrectTimestamp(t, "after the restart")
 }
 
-func TestSingleVoterFollowsItsClockAndReportsALogInTheFuture(t *testing.T) {
+func TestSingleVoterFollowsAStepOnlyAfterARestartAndReportsALogInTheFuture(t *testing.T) {
 	voter := newClockTestVoters(t, "127.0.75.2", 1)[0]
 	startVoters(t, voter)
 	voter.expectCorrectTimestamp(t, "before")
 	const step = 7 * 24 * time.Hour
 	voter.clockError.Store(int64(step))
+	voter.expectCorrectTimestamp(t, "held back")
+	voter.waitForWarning(t, "restart the voter if the clock is right")
+	if offset, isFound, err := voter.client.FindOffset(t.Context(), time.Now().Add(step-time.Hour)); offset != 1 || !isFound || err != nil {
+		t.Fatalf("a read by the stepped time starts at %d (found: %t, error: %v), expected offset 1", offset, isFound, err)
+	}
+	voter.stop()
+	startVoters(t, voter)
 	future := voter.appendEvent(t, "during")
 	voter.clockError.Store(0)
 	if timestamp := voter.appendEvent(t, "after"); time.Until(future) < step/2 || timestamp.Before(future) {

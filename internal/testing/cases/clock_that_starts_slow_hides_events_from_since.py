@@ -1,13 +1,15 @@
 #!/usr/bin/env -S python3 -B
 """Steps: three of five voters start, one of them with a clock that is already 50 s behind. After 3 s a reader notes the time T, a producer appends,
 and the reader reads with since=T.
-Expected: two of the three running clocks are correct, so the read returns the event.
+Expected: two of the three running clocks are correct, so the read returns the event, also for the command of v0.3.0. Its timestamp is too low, and the status warns.
 Control: all five voters run."""
 import datetime
 import time
 
-from harness import IS_CONTROL, Cluster, expect, run_case, start_members, stop_members
+from harness import IS_CONTROL, Cluster, expect, list_warnings, run_case, run_required, start_members, stop_members
 from lib_known import find_leader_among, read_page, set_clock_offset
+
+PREVIOUS_RELEASE = "781a785"
 
 
 def check_since_finds_event():
@@ -25,7 +27,11 @@ def check_since_finds_event():
     acknowledged = leader.append_events("payment", 1)
     page = read_page(others[0], f"since={since}")
     expect(page == acknowledged, f"an event that was appended after {since} has the timestamp {leader.read_events('from=5')[0]['timestamp']}, and since returns {page}")
+    for command in ["read"], ["tail", "--limit", 1]:
+        output = run_required(f"bin/quorlog-{PREVIOUS_RELEASE}", *command, "--servers", leader.address, "--since", since)
+        expect(output == "payment-0\n", f"{command[0]} --since of v0.3.0 printed {output!r}")
+    expect("the clock of" in str(list_warnings(running)), f"the warnings are {list_warnings(running)}")
     return "since returned the event"
 
 
-run_case(check_since_finds_event)
+run_case(check_since_finds_event, revisions=[PREVIOUS_RELEASE])

@@ -9,6 +9,7 @@ def run_step_case(step_seconds):
         voter.append_events("before", 5)
         set_clock_offset(voter, step_seconds)
         voter.try_append(3)
+        expect(not step_seconds or "jumped" in str(list_warnings([voter])), f"during the step, the warnings are {list_warnings([voter])}")
         set_clock_offset(voter, 0)
         poll_until(lambda: abs(measure_timestamp_error(voter)) < 60, 10)
         error_seconds = measure_timestamp_error(voter)

@@ -25,10 +25,6 @@ const (
 	maxReadingAge = 2 * maxStep
 	// maxLogLead is how far the log's time may be ahead of a clock that is correct.
 	maxLogLead = time.Minute
-	// A single voter follows a forward step above maxTrustedStep only after stepConfirmationTime. Smaller steps
-	// are usual when a machine resumes, and misdate events for no longer than their size.
-	maxTrustedStep       = 30 * 24 * time.Hour
-	stepConfirmationTime = 10 * time.Minute
 	// maxStackVoters is the voter count up to which selection does not allocate.
 	maxStackVoters = 5
 )
@@ -70,19 +66,8 @@ func (c *Clock) ObserveReading(now clock.Instant, voter int, wallTime event.Time
 
 // observeOwnClock is ObserveReading for this voter, whose log ends with logTime.
 func (c *Clock) observeOwnClock(now clock.Instant, wallTime, logTime event.Timestamp) {
-	if c.advanceElapsed(now); !c.isUnconfirmedStep(wallTime, logTime) {
-		c.readings[c.self] = reading{wallTime: wallTime, arrivalTime: c.elapsed, exists: true}
-	}
+	c.ObserveReading(now, c.self, wallTime)
 	c.inferMissingReadings(logTime)
-}
-
-// isUnconfirmedStep reports whether a single voter keeps its previous reading. If the step is a
-// correction, that only prolongs the earlier error. A reading that is behind the log is known to be wrong.
-func (c *Clock) isUnconfirmedStep(wallTime, logTime event.Timestamp) bool {
-	previous := c.readings[c.self]
-	expected := c.estimateWallTime(previous)
-	return len(c.readings) == 1 && previous.exists && c.elapsed-previous.arrivalTime < stepConfirmationTime &&
-		subtract(wallTime, expected) > maxTrustedStep && subtract(logTime, expected) <= maxLogLead
 }
 
 // inferMissingReadings gives each voter without a reading the time on which a majority agrees, as if it had
@@ -153,7 +138,19 @@ func (c *Clock) SelectTimestamp(now clock.Instant, wallTime, logTime event.Times
 // estimateMajorityTime returns the highest time that a majority of the clocks has reached, which
 // is the median if all have a reading. With fewer readings than a majority, it returns the lowest.
 func (c *Clock) estimateMajorityTime(logTime event.Timestamp) event.Timestamp {
-	estimates := make([]event.Timestamp, 0, maxStackVoters)
+	estimates := c.appendEstimates(make([]event.Timestamp, 0, maxStackVoters), logTime)
+	return estimates[max(len(estimates)-c.getMajority(), 0)]
+}
+
+// EstimateLatestTime returns the upper median of the readings at the last call of SelectTimestamp. It exceeds the selected
+// timestamp if some voters have no reading, and the others could have one clock that is behind or several that are ahead.
+func (c *Clock) EstimateLatestTime(logTime event.Timestamp) event.Timestamp {
+	estimates := c.appendEstimates(make([]event.Timestamp, 0, maxStackVoters), logTime)
+	return estimates[len(estimates)/2]
+}
+
+// appendEstimates appends the voters' times in ascending order to the empty estimates. At least one voter must have a reading.
+func (c *Clock) appendEstimates(estimates []event.Timestamp, logTime event.Timestamp) []event.Timestamp {
 	behindLogCount := 0
 	for _, current := range c.readings {
 		if current.exists {
@@ -169,8 +166,11 @@ func (c *Clock) estimateMajorityTime(logTime event.Timestamp) event.Timestamp {
 	if 2*behindLogCount <= len(estimates) {
 		estimates = estimates[behindLogCount:]
 	}
-	return estimates[max(len(estimates)-c.getMajority(), 0)]
+	return estimates
 }
+
+// CountVoters returns the voterCount of New.
+func (c *Clock) CountVoters() int { return len(c.readings) }
 
 func (c *Clock) getMajority() int { return len(c.readings)/2 + 1 }
 

@@ -59,7 +59,7 @@ func TestSelectTimestamp(t *testing.T) {
 		"ambiguous readings":                 {errors{0, -time.Minute, noReading}, -time.Hour, -time.Minute},
 		"single voter":                       {errors{year}, -time.Hour, year},
 		"single voter behind the log":        {errors{-year}, -time.Hour, -time.Hour},
-		"peers of wire version 1":            {errors{0, noReading, noReading}, -time.Hour, 0},
+		"no other reading yet":               {errors{0, noReading, noReading}, -time.Hour, 0},
 		"a majority corrects its clocks":     {errors{-year, -year, 0, 0, 0}, -year, 0},
 		"log ahead of all clocks":            {errors{0, 0, 0}, year, year},
 		"log ahead, leader further ahead":    {errors{2 * year, 0, 0}, year, year},
@@ -140,18 +140,23 @@ func TestInferredReadingsDoNotOutliveAPause(t *testing.T) {
 	expectTimestampError(t, c.SelectTimestamp(clock.Instant(time.Hour), getWallTime(time.Hour), getWallTime(0)), time.Hour)
 }
 
-func TestSingleVoterDelaysOnlyALargeForwardStep(t *testing.T) {
-	c, elapsed := newClock(0), time.Duration(0)
-	for ; elapsed < stepConfirmationTime; elapsed += ReadingInterval {
-		expectTimestampError(t, c.SelectTimestamp(clock.Instant(elapsed), getWallTime(year+elapsed), getWallTime(0)), elapsed)
-		if skew := c.MeasureSkew(clock.Instant(elapsed), getWallTime(year+elapsed), getWallTime(0)); skew.Voters[0] != year {
-			t.Fatalf("after %s the skew is %+v, expected a year", elapsed, skew)
-		}
+func TestLatestTimeCoversTheOtherReadingOfAmbiguousClocks(t *testing.T) {
+	const offset = 50 * time.Second
+	for _, test := range []struct {
+		clockErrors   []time.Duration
+		expectedError time.Duration
+	}{
+		{[]time.Duration{0, -offset, 0, noReading, noReading}, 0},
+		{[]time.Duration{0, offset, offset, noReading, noReading}, offset},
+		{[]time.Duration{0, 0, year, noReading, noReading}, 0},
+		{[]time.Duration{-offset, -offset, 0, 0, noReading}, 0},
+		{[]time.Duration{-offset, 0, noReading}, 0},
+		{[]time.Duration{year, year, 0, 0, 0}, 0},
+	} {
+		c := newClock(test.clockErrors...)
+		timestamp := c.SelectTimestamp(0, getWallTime(test.clockErrors[0]), getWallTime(-time.Hour))
+		expectTimestampError(t, c.EstimateLatestTime(timestamp), test.expectedError)
 	}
-	expectTimestampError(t, c.SelectTimestamp(clock.Instant(elapsed), getWallTime(year+elapsed), getWallTime(0)), year+elapsed)
-	expectTimestampError(t, newClock(0).SelectTimestamp(0, getWallTime(maxTrustedStep), getWallTime(0)), maxTrustedStep)
-	// The log proves that the clock was behind before this step.
-	expectTimestampError(t, newClock(-year).SelectTimestamp(0, getWallTime(0), getWallTime(-time.Hour)), 0)
 }
 
 func TestJumpOfBothOwnClocksDoesNotAdvanceTheLog(t *testing.T) {

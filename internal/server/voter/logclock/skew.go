@@ -25,9 +25,6 @@ func (c *Clock) MeasureSkew(now clock.Instant, wallTime, logTime event.Timestamp
 		return skew
 	}
 	for voter, current := range c.readings {
-		if voter == c.self {
-			current = reading{wallTime: wallTime, arrivalTime: c.elapsed, exists: true}
-		}
 		isRecent := current.exists && !current.isInferred && c.elapsed-current.arrivalTime < maxStep
 		if difference := subtract(c.estimateWallTime(current), majorityTime); isRecent && difference.Abs() > Tolerance {
 			skew.Voters[voter] = difference

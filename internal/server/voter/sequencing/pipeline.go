@@ -71,6 +71,9 @@ type Config struct {
 	ConfirmCommit func(context.Context) (event.LogPosition, error)
 	// SelectTimestamp returns the timestamp of a batch that follows one with logTime. It must not block.
 	SelectTimestamp func(now clock.Instant, logTime event.Timestamp) event.Timestamp
+	// EstimateLatestTime, unless nil, returns event.UnencodedBatch.LatestTime for the last result of SelectTimestamp.
+	// It applies from feature level 4, and must not block.
+	EstimateLatestTime func(timestamp event.Timestamp) event.Timestamp
 	// GroupReplies must call deliver, which calls the callbacks of appends that ended together.
 	GroupReplies func(deliver func())
 	Logger       *slog.Logger

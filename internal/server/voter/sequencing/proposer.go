@@ -31,6 +31,9 @@ func (p *proposer) startProposal(draft *event.UnencodedBatch) {
 	p.lastLogPosition = ownLogPosition
 	if p.config.GetFeatureLevel() >= wire.FeatureLevel4 {
 		draft.FindPartitionCount = p.config.FindPartitionCount
+		if len(draft.Appends) > 0 && p.config.EstimateLatestTime != nil {
+			draft.LatestTime = p.config.EstimateLatestTime(draft.Timestamp)
+		}
 	}
 	go func() {
 		encoded := draft.Encode(p.config.Codec)
