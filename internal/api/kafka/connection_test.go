@@ -50,7 +50,7 @@ func FuzzServeConnection(f *testing.F) {
 		config.Backend.CursorStore = cursor.Store{State: logstate.NewClient(leaderlessUplink{}), Log: leaderlessUplink{}}
 		config.Registry = metrics.NewRegistry()
 		s := newServer(config)
-		defer s.coordinator.Close()
+		defer s.coordinator.UnloadGroups()
 		clientSocket, serverSocket := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, clientSocket) }()
 		go func() {

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -157,7 +157,7 @@ func (m *memoryCursors) WriteCursor(_ context.Context, write service.CursorWrite
 		m.cursor.HasNoKafkaOffset = true
 		return m.cursor, nil
 	}
-	m.cursor = service.Cursor{Name: write.Name, NextOffset: write.NextOffset}
+	m.cursor = service.Cursor{Name: write.Name, NextOffset: write.NextOffset, KafkaMetadata: write.KafkaMetadata}
 	if write.IsDeletion {
 		m.cursor = service.Cursor{}
 	}
@@ -257,15 +257,16 @@ func TestOnlyItsCoordinatorListsAGroup(t *testing.T) {
 	config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
 	config.Backend.CursorStore = &memoryCursors{cursor: service.Cursor{Name: "billing"}}
 	for _, holder := range members {
-		claim, err := config.Store.GetClaim(t.Context(), "billing")
+		entry, err := config.Store.GetGroupEntry(t.Context(), "billing")
 		requireNoError(t, err)
-		_, err = config.Store.ReplaceClaim(t.Context(), claim, holder.Name, time.Minute)
+		entry.CoordinatorName = holder.Name
+		_, err = config.Store.ReplaceGroup(t.Context(), entry, kafkastate.Membership{})
 		requireNoError(t, err)
 		for _, member := range members {
 			config.Name = member.Name
 			groups := dialNewServer(t, config).roundTrip(&kmsg.ListGroupsRequest{}).(*kmsg.ListGroupsResponse).Groups
 			if (len(groups) > 0) != (member.Name == holder.Name) {
-				t.Errorf("%s lists %+v, and %s has the claim", member.Name, groups, holder.Name)
+				t.Errorf("%s lists %+v, and the entry names %s", member.Name, groups, holder.Name)
 			}
 		}
 	}

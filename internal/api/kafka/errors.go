@@ -52,10 +52,9 @@ var (
 		problem.Forbidden: kerr.GroupAuthorizationFailed,
 	}}
 	commitErrors = errorTable{defaultError: kerr.CoordinatorNotAvailable, byCode: map[problem.Code]*kerr.Error{
-		problem.Forbidden:       kerr.GroupAuthorizationFailed,
-		problem.VersionConflict: kerr.IllegalGeneration,
-		problem.InvalidRequest:  kerr.OffsetOutOfRange,
-		problem.TooLarge:        kerr.InvalidCommitOffsetSize,
+		problem.Forbidden:      kerr.GroupAuthorizationFailed,
+		problem.InvalidRequest: kerr.OffsetOutOfRange,
+		problem.TooLarge:       kerr.InvalidCommitOffsetSize,
 	}}
 )
 

@@ -2,7 +2,6 @@ package kafkaapi
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -56,19 +55,21 @@ func (c *connection) serveJoinGroup(ctx context.Context, received *request, body
 		response, err = c.coordinator.JoinGroup(ctx, kafkagroup.Client{ID: received.clientID, Host: c.clientHost}, body)
 	}
 	if err != nil {
-		return &kmsg.JoinGroupResponse{ErrorCode: received.reportError(groupErrors, err), Generation: -1}
+		return &kmsg.JoinGroupResponse{ErrorCode: received.reportError(groupErrors, err), Generation: -1, MemberID: body.MemberID}
 	}
 	return response
 }
 
 func (c *connection) serveSyncGroup(ctx context.Context, received *request, body *kmsg.SyncGroupRequest) kmsg.Response {
-	var assignment []byte
+	var response *kmsg.SyncGroupResponse
 	err := received.authorizeGroup(body.Group)
 	if err == nil {
-		sender := kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID}
-		assignment, err = c.coordinator.SyncGroup(ctx, sender, body.GroupAssignment)
+		response, err = c.coordinator.SyncGroup(ctx, body)
 	}
-	return &kmsg.SyncGroupResponse{ErrorCode: received.reportError(groupErrors, err), MemberAssignment: assignment}
+	if err != nil {
+		return &kmsg.SyncGroupResponse{ErrorCode: received.reportError(groupErrors, err)}
+	}
+	return response
 }
 
 func (c *connection) serveHeartbeat(ctx context.Context, received *request, body *kmsg.HeartbeatRequest) kmsg.Response {
@@ -81,19 +82,22 @@ func (c *connection) serveHeartbeat(ctx context.Context, received *request, body
 
 func (c *connection) serveLeaveGroup(ctx context.Context, received *request, body *kmsg.LeaveGroupRequest) kmsg.Response {
 	const minMemberListVersion = 3
-	response := &kmsg.LeaveGroupResponse{ErrorCode: received.reportError(groupErrors, received.authorizeGroup(body.Group))}
-	if response.ErrorCode != 0 {
-		return response
-	}
 	if body.Version < minMemberListVersion {
-		response.ErrorCode = received.reportError(groupErrors, c.coordinator.LeaveGroup(ctx, kafkagroup.Sender{GroupName: body.Group, MemberID: body.MemberID}))
+		body.Members = []kmsg.LeaveGroupRequestMember{{MemberID: body.MemberID}}
 	}
-	for _, member := range body.Members {
-		err := c.coordinator.LeaveGroup(ctx, kafkagroup.Sender{GroupName: body.Group, MemberID: member.MemberID, InstanceID: member.InstanceID})
-		if err != nil && !errors.Is(err, kerr.UnknownMemberID) {
-			return &kmsg.LeaveGroupResponse{ErrorCode: received.reportError(groupErrors, err)}
-		}
-		response.Members = append(response.Members, kmsg.LeaveGroupResponseMember{MemberID: member.MemberID, InstanceID: member.InstanceID, ErrorCode: received.reportError(groupErrors, err)})
+	var results []error
+	err := received.authorizeGroup(body.Group)
+	if err == nil {
+		results, err = c.coordinator.LeaveGroup(ctx, body.Group, body.Members)
+	}
+	if err == nil && body.Version < minMemberListVersion {
+		err = results[0]
+	}
+	response := &kmsg.LeaveGroupResponse{ErrorCode: received.reportError(groupErrors, err)}
+	for i := 0; err == nil && i < len(results); i++ {
+		response.Members = append(response.Members, kmsg.LeaveGroupResponseMember{
+			MemberID: body.Members[i].MemberID, InstanceID: body.Members[i].InstanceID, ErrorCode: received.reportError(groupErrors, results[i]),
+		})
 	}
 	return response
 }

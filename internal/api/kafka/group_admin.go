@@ -13,7 +13,7 @@ import (
 
 	kafkagroup "github.com/quorlog/quorlog/internal/api/kafka/group"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
-	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -33,17 +33,20 @@ func (c *connection) serveListGroups(ctx context.Context, received *request, bod
 		if err != nil {
 			return nil, err
 		}
-		return c.coordinator.ListGroupStates(ctx, mapSlice(cursors, func(current service.CursorStatus) string {
+		return c.coordinator.ListGroups(ctx, mapSlice(cursors, func(current service.CursorStatus) string {
 			return kafkastate.ParseCursorName(current.Name).Group
 		}))
 	})
 	if err != nil {
 		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, err)}
 	}
-	statesByName, response := list.(map[string]string), &kmsg.ListGroupsResponse{}
-	for _, name := range slices.Sorted(maps.Keys(statesByName)) {
-		if state := statesByName[name]; received.grant.PermitsCursorName(name) && passesFilter(state, body.StatesFilter) && passesFilter(classicGroupType, body.TypesFilter) {
-			response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: name, ProtocolType: kafkagroup.ConsumerProtocolType, GroupState: state, GroupType: classicGroupType})
+	summariesByName, response := list.(map[string]kafkagroup.Summary), &kmsg.ListGroupsResponse{}
+	for _, name := range slices.Sorted(maps.Keys(summariesByName)) {
+		summary := summariesByName[name]
+		if received.grant.PermitsCursorName(name) && passesFilter(summary.State, body.StatesFilter) && passesFilter(classicGroupType, body.TypesFilter) {
+			response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{
+				Group: name, ProtocolType: summary.ProtocolType, GroupState: summary.State, GroupType: classicGroupType,
+			})
 		}
 	}
 	return response
@@ -92,15 +95,18 @@ func (s *server) deleteGroup(ctx context.Context, received *request, name string
 	case described.State != kafkagroup.EmptyStateName:
 		return kerr.NonEmptyGroup
 	}
-	fence, err := s.getCommitFence(ctx, received, kafkagroup.Sender{GroupName: name, Generation: -1})
-	deletions := mapSlice(cursors, func(deleted service.CursorStatus) *cursorChange {
-		return &cursorChange{service.CursorWrite{Name: deleted.Name, IsDeletion: true, Fence: fence}, err}
-	})
-	s.writeCursors(ctx, deletions)
-	for _, deletion := range deletions {
-		err = cmp.Or(err, deletion.err)
+	sender := kafkagroup.Sender{GroupName: name, Generation: -1}
+	fence, err := s.getCommitFence(ctx, received, sender, event.StateCondition{})
+	if err == nil {
+		deletions := mapSlice(cursors, func(deleted service.CursorStatus) *cursorChange {
+			return &cursorChange{CursorWrite: service.CursorWrite{Name: deleted.Name, IsDeletion: true}}
+		})
+		s.commitChanges(ctx, received, sender, fence, slices.Clone(deletions))
+		for _, deletion := range deletions {
+			err = cmp.Or(err, deletion.err)
+		}
 	}
-	if errors.Is(err, kerr.UnknownMemberID) || errors.Is(err, problem.VersionConflict) {
+	if errors.Is(err, kerr.UnknownMemberID) {
 		return kerr.NonEmptyGroup
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -30,6 +31,13 @@ func (s *server) listGroupCursors(ctx context.Context, received *request, groupN
 	return slices.DeleteFunc(cursors, func(other service.CursorStatus) bool {
 		return !cursor.IsInGroup(other.Name, groupName)
 	}), nil
+}
+
+// findCursor searches cursors, which are sorted by name.
+func findCursor(cursors []service.CursorStatus, name string) (position int, exists bool) {
+	return slices.BinarySearchFunc(cursors, name, func(other service.CursorStatus, name string) int {
+		return strings.Compare(other.Name, name)
+	})
 }
 
 // authorizeGroupOwner refuses a token that may not move all of a group's cursors. As a member it would

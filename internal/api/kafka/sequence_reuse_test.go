@@ -144,7 +144,7 @@ func TestPausedGatewayDoesNotStoreABatchUnderALaterWrap(t *testing.T) {
 			config := newConfig(log)
 			config.Registry = metrics.NewRegistry()
 			s := newServer(config)
-			defer s.coordinator.Close()
+			defer s.coordinator.UnloadGroups()
 			clientSocket, serverSocket := net.Pipe()
 			defer clientSocket.Close()
 			go func() { _ = s.serveConnection(t.Context(), pausedSocket{serverSocket}) }()

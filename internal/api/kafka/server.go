@@ -61,7 +61,9 @@ func newServer(config Config) *server {
 	s.Losses = cmp.Or(s.Losses, new(LossReport))
 	s.refusalLog.logger, s.refusalLog.byKind = config.Logger, map[[2]string]*refusalLogState{}
 	s.partitionEnds.finder = config.Backend.PartitionEndFinder
-	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned})
+	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{
+		Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned, Logger: config.Logger,
+	})
 	s.metrics = config.Registry.RegisterKafka(s.coordinator)
 	return s
 }
@@ -69,12 +71,12 @@ func newServer(config Config) *server {
 // Serve answers requests until ctx ends. It then closes listener, and answers the requests that it has read.
 func Serve(ctx context.Context, listener net.Listener, config Config) {
 	s := newServer(config)
-	defer s.coordinator.Close()
+	defer s.coordinator.UnloadGroups()
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	expiryCtx, cancelExpiry := context.WithCancel(ctx)
-	defer cancelExpiry()
-	connections.Go(func() { s.coordinator.RunClaimExpiry(expiryCtx) })
+	backgroundCtx, cancelBackground := context.WithCancel(ctx)
+	defer cancelBackground()
+	connections.Go(func() { s.coordinator.RunReconciliation(backgroundCtx) })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
 		socket, err := transport.AcceptConn(listener)

@@ -92,6 +92,8 @@ const (
 	memoryPollInterval = 20 * time.Millisecond
 	// offsetQueryTimeout bounds a ListOffsets or an OffsetFetch. It is below the 30 s after which most clients give up a request.
 	offsetQueryTimeout = 20 * time.Second
+	// commitTimeoutPerPartition extends the timeout of a commit, whose writes take turns in rounds of maxConcurrentCalls.
+	commitTimeoutPerPartition = time.Millisecond
 	// maxSavedTimeSearches bounds the partitions whose interrupted search by time a member remembers.
 	maxSavedTimeSearches = 4096
 	// searchGrowthFactor multiplies the event count from each step of a search to the next.

@@ -17,13 +17,15 @@ type Cursor struct {
 	Owner string `json:"owner,omitempty"`
 	// HasNoKafkaOffset means that the last commit was Kafka's -1, so that Kafka consumers apply their reset policy. Other readers use NextOffset.
 	HasNoKafkaOffset bool `json:"has_no_kafka_offset,omitempty"`
+	// KafkaMetadata came with the last Kafka commit. Only the Kafka API has it.
+	KafkaMetadata string `json:"-"`
 }
 
 // CursorStatus is a Cursor with the number of events from it to the end of the log.
 type CursorStatus struct {
 	Cursor
 	Lag uint64 `json:"lag"`
-	// HasConsumers means that the cursor's Kafka group has consumers, or waits for them to join again. Only ListCursors sets it.
+	// HasConsumers means that the cursor's Kafka group has consumers. Only ListCursors sets it.
 	HasConsumers bool `json:"has_consumers,omitempty"`
 }
 
@@ -43,6 +45,10 @@ type CursorWrite struct {
 	Fence event.StateCondition
 	// RemovesKafkaOffset sets HasNoKafkaOffset in an existing cursor, and ignores NextOffset. It needs feature level 3. Clients cannot set it.
 	RemovesKafkaOffset bool
+	// KafkaMetadata is stored with NextOffset. It needs feature level 4 unless it is empty. Clients cannot set it.
+	KafkaMetadata string
+	// ListGroup, unless nil, returns the cursors of the Kafka group, so that the writes of one commit share that list. Clients cannot set it.
+	ListGroup func() ([]CursorStatus, error)
 	// Ticket, unless zero, is from IssueTicket and makes repetitions take effect once. The
 	// caller then handles problem.StaleTicket.
 	Ticket event.IdempotencyToken

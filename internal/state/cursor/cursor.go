@@ -114,7 +114,7 @@ func (s Store) checkTicket(ctx context.Context, ticket event.IdempotencyToken) e
 // writeWithTicket checks the owner after write.Ticket was issued. The write is therefore refused as
 // stale if the cursor changes after the check, and its one condition stays free for the caller.
 func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (written service.Cursor, err error) {
-	written = service.Cursor{Name: write.Name, NextOffset: write.NextOffset}
+	written = service.Cursor{Name: write.Name, NextOffset: write.NextOffset, KafkaMetadata: write.KafkaMetadata}
 	if written.Owner, err = s.authorizeWrite(ctx, write); err != nil {
 		return written, err
 	}
@@ -129,13 +129,16 @@ func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (
 		// A change of only the owner is no commit of an offset. `cursors set-owner` is conditional, and may repeat the owner.
 		isOwnerChange := current.NextOffset == write.NextOffset && (written.Owner != current.Owner || write.ExpectedVersion != nil)
 		written.HasNoKafkaOffset = write.RemovesKafkaOffset || current.HasNoKafkaOffset && isOwnerChange
+		if isOwnerChange && !write.RemovesKafkaOffset {
+			written.KafkaMetadata = current.KafkaMetadata
+		}
 	}
 	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence}
 	if write.ExpectedVersion != nil {
 		change.Condition = event.StateCondition{Key: change.Key, Version: *write.ExpectedVersion}
 	}
 	if write.RequiresNoConsumers {
-		// If the version matches now, the ticket refuses the write after a later change, so the condition is free for the group's claim.
+		// If the version matches now, the ticket refuses the write after a later change, so the condition is free for the group's entry.
 		current, err := s.GetCursor(ctx, write.Name)
 		if err != nil && !errors.Is(err, problem.NotFound) {
 			return written, err

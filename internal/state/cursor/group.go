@@ -33,14 +33,14 @@ func IsInGroup(name, group string) bool {
 // markGroupsWithConsumers sets HasConsumers in cursors, whose names start with prefix.
 func (s Store) markGroupsWithConsumers(ctx context.Context, prefix string, cursors []service.CursorStatus) error {
 	groupPrefix, _, _ := strings.Cut(prefix, "@")
-	claims, err := s.State.ListState(ctx, logstate.KafkaGroupPrefix+groupPrefix)
-	isClaimed := make(map[string]bool, len(claims))
-	for _, claim := range claims {
-		isClaimed[strings.TrimPrefix(claim.Key, logstate.KafkaGroupPrefix)] = true
+	entries, err := s.State.ListState(ctx, logstate.KafkaGroupPrefix+groupPrefix)
+	hasEntry := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		hasEntry[strings.TrimPrefix(entry.Key, logstate.KafkaGroupPrefix)] = true
 	}
 	for index, current := range cursors {
 		group, _, _ := ParseName(current.Name)
-		cursors[index].HasConsumers = isClaimed[group] || isClaimed[current.Name]
+		cursors[index].HasConsumers = hasEntry[group] || hasEntry[current.Name]
 	}
 	return err
 }

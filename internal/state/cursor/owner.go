@@ -14,7 +14,7 @@ import (
 // authorizeWrite returns the owner that the cursor has after write.
 func (s Store) authorizeWrite(ctx context.Context, write service.CursorWrite) (owner string, err error) {
 	grant := auth.GetGrant(ctx)
-	if owner, err = s.findOwner(ctx, grant, write.Name); err == nil {
+	if owner, err = s.findOwner(ctx, grant, write); err == nil {
 		err = grant.AuthorizeCursorOwner(write.Name, owner)
 	}
 	switch {
@@ -37,17 +37,23 @@ func (s Store) authorizeWrite(ctx context.Context, write service.CursorWrite) (o
 
 // findOwner returns the owner of an existing cursor, or the one that grant would give a new cursor.
 // A cursor without an owner never gets one by being moved, because several tokens may share it.
-func (s Store) findOwner(ctx context.Context, grant *auth.Grant, name string) (string, error) {
+func (s Store) findOwner(ctx context.Context, grant *auth.Grant, write service.CursorWrite) (string, error) {
 	if grant == nil {
 		return "", nil
 	}
-	switch current, err := s.GetCursor(ctx, name); {
+	switch current, err := s.GetCursor(ctx, write.Name); {
 	case !errors.Is(err, problem.NotFound):
 		return current.Owner, err
 	case s.GetFeatureLevel() < wire.FeatureLevel2:
 		return "", nil
+	case write.ListGroup == nil:
+		return s.findGroupOwner(ctx, write.Name, grant.GetTokenName())
 	}
-	return s.findGroupOwner(ctx, name, grant.GetTokenName())
+	others, err := write.ListGroup()
+	if len(others) > 0 {
+		return others[0].Owner, err
+	}
+	return grant.GetTokenName(), err
 }
 
 // findGroupOwner returns the owner of another cursor in the Kafka group of name, or else defaultOwner.

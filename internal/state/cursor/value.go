@@ -20,6 +20,8 @@ const (
 // encodeValue returns the value of the key logstate.CursorPrefix + name:
 //
 //	version u8 | next offset uvarint | [owner bytes]
+//
+// KafkaMetadata is its attachment.
 func encodeValue(stored service.Cursor) []byte {
 	encoder := wire.Encoder{Buffer: []byte{unownedValueVersion}}
 	encoder.PutUvarint(uint64(stored.NextOffset))
@@ -30,16 +32,18 @@ func encodeValue(stored service.Cursor) []byte {
 		encoder.Buffer[0] = ownedValueVersion
 		encoder.PutString(stored.Owner)
 	}
-	return encoder.Buffer
+	return logstate.Attach(encoder.Buffer, []byte(stored.KafkaMetadata))
 }
 
 func decodeCursor(entry service.StateEntry) (service.Cursor, error) {
-	decoder := wire.NewDecoder(entry.Value)
+	value, attachment := logstate.Detach(entry.Value)
+	decoder := wire.NewDecoder(value)
 	version := decoder.ReadUint8()
 	if version != unownedValueVersion && version != ownedValueVersion {
 		decoder.CheckVersion("cursor", uint32(version), resetValueVersion)
 	}
 	decoded := service.Cursor{Name: strings.TrimPrefix(entry.Key, logstate.CursorPrefix), NextOffset: event.Offset(decoder.ReadUvarint()), Version: entry.Version}
+	decoded.KafkaMetadata = string(attachment)
 	switch version {
 	case resetValueVersion:
 		decoded.Owner, decoded.HasNoKafkaOffset = decoder.ReadString(), true

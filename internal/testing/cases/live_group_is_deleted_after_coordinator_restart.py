@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: a confluent-kafka consumer of the group `billing` commits 5 of 10 records, and then processes the next for 15 s, while its heartbeats continue. Meanwhile the
-gateways are restarted one at a time, and a job deletes the groups that ListGroups calls Empty. A group's consumers are only in its coordinator's memory, and this one joins
-again only at its next poll, so the group is listed as Empty and DeleteGroups succeeds. The consumer then starts at the latest offset, which is the default.
+gateways are restarted one at a time, and a job deletes the groups that ListGroups calls Empty. This consumer could join
+again only at its next poll. If DeleteGroups succeeded, it would then start at the latest offset, which is the default.
 CONFLUENT_PYTHON names an interpreter that has confluent-kafka; the default is python3.
 Expected: the group resumes from its committed offset, and reads all 10 records. Kafka answers NON_EMPTY_GROUP until the consumer's session ends.
 With CONTROL=1, no gateway is restarted."""

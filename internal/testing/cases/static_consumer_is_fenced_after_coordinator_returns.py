@@ -1,16 +1,16 @@
 #!/usr/bin/env -S python3 -B
 """Steps: a cluster has four gateways, three of which coordinate groups. The only consumer of a group has group.instance.id, and the default session timeout of 45 s.
-Its coordinator, gateway-1, is paused until the consumer has joined at gateway-3, which coordinates only while gateway-1 is absent. gateway-1 resumes, and still has the
-consumer's first member ID in memory. The group moves back, and gateway-1 answers the current member ID with FENCED_INSTANCE_ID, which is fatal in librdkafka.
+Its coordinator, gateway-1, is paused until the consumer has restarted and joined at gateway-3, which coordinates only while gateway-1 is absent. gateway-1 resumes, and still has
+the consumer's first member ID in memory. The group moves back. FENCED_INSTANCE_ID for the current member ID would be fatal in librdkafka.
 CONFLUENT_PYTHON names an interpreter that has confluent-kafka. socket.timeout.ms only shortens the case.
-Expected (K18): the consumer rejoins and reads the next record. No other consumer has its instance ID.
+Expected (K18): the consumer reads the next record. No other consumer has its instance ID.
 With CONTROL=1, gateway-1 is killed and restarted instead of paused and resumed, so it has no outdated group."""
 import os
 import signal
 import time
 
-from harness import IS_CONTROL, expect, poll_until, run_case, signal_members, start_process, stop_members, wait_until
-from lib_kafka import append_lines, create_cluster, create_topic, read_lines, run_cli
+from harness import IS_CONTROL, expect, poll_until, require, run_case, signal_members, start_process, stop_members, stop_processes, wait_until
+from lib_kafka import append_lines, count_groups, create_cluster, create_topic, read_lines
 
 PYTHON = os.environ.get("CONFLUENT_PYTHON") or "python3"
 GROUP = "billing-21"  # Its coordinator is gateway-1, or gateway-3 in the absence of that.
@@ -31,10 +31,16 @@ def check_consumer_continues():
     coordinator = cluster.gateways[0]
     create_topic(cluster, "payments", 1)
     time.sleep(2)
-    start_process("consumer.log", PYTHON, "-c", CONSUMER, ",".join(gateway.kafka_address for gateway in cluster.gateways[1:]), GROUP)
+
+    def start_consumer():
+        return start_process("consumer.log", PYTHON, "-c", CONSUMER, ",".join(gateway.kafka_address for gateway in cluster.gateways[1:]), GROUP)
+    consumer = start_consumer()
     wait_until(lambda: read_lines("consumer.log", "assigned"), "the first assignment")
+    require(count_groups(coordinator), f"{coordinator.name} is not the coordinator")
     stop_members([coordinator]) if IS_CONTROL else signal_members([coordinator], signal.SIGSTOP)
     pause_start_time = time.monotonic()
+    stop_processes([consumer])
+    start_consumer()
 
     def has_rejoined():
         append_lines(cluster, "payments", ["during"])
@@ -43,11 +49,12 @@ def check_consumer_continues():
     time.sleep(2)
     pause_seconds = time.monotonic() - pause_start_time
     coordinator.start_process() if IS_CONTROL else signal_members([coordinator], signal.SIGCONT)
-    poll_until(lambda: len(read_lines("consumer.log", "assigned")) > 2 or read_lines("consumer.log", "error"), 15)
+    wait_until(lambda: not any(map(count_groups, cluster.gateways[1:])), "the group to move back")
+    time.sleep(3)  # The consumer sends heartbeats and commits there.
     append_lines(cluster, "payments", ["after"])
     has_read = poll_until(lambda: "after" in read_lines("consumer.log", "record"), 5)
     expect(has_read, f"after a pause of {pause_seconds:.0f} s of its coordinator, the consumer reads nothing: {read_lines('consumer.log', 'error')[:1]}")
-    return "the consumer rejoined and read the next record"
+    return "the consumer read the next record"
 
 
 run_case(check_consumer_continues)

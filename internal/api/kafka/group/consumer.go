@@ -6,6 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/budget"
 )
 
@@ -14,20 +15,18 @@ type Client struct{ ID, Host string }
 
 // outcome ends a JoinGroup or SyncGroup request that waits for other consumers.
 type outcome struct {
-	joined     *kmsg.JoinGroupResponse
-	assignment []byte
-	err        error
+	joined *kmsg.JoinGroupResponse
+	synced *kmsg.SyncGroupResponse
+	err    error
 }
 
 // consumer is what Kafka calls a member of a group.
 type consumer struct {
-	id        string
-	client    Client
-	tokenName string
-	// request is its latest JoinGroup.
-	request    *kmsg.JoinGroupRequest
-	assignment []byte
-	memory     budget.Reservation
+	kafkastate.Member
+	// isStored is true from the consumer's first generation. It does not know its ID until then.
+	isStored    bool
+	isDiscarded bool
+	memory      budget.Reservation
 
 	// waiter, unless nil, has capacity for the outcome of its JoinGroup in statePreparing, or of its
 	// SyncGroup in stateCompleting. A consumer that waits needs no heartbeat.
@@ -37,9 +36,12 @@ type consumer struct {
 }
 
 func (c *consumer) renewSession() {
-	timeout := time.Duration(c.request.SessionTimeoutMillis) * time.Millisecond
-	c.sessionEnd = time.Now().Add(timeout)
-	c.sessionTimer.Reset(timeout)
+	c.sessionEnd = time.Now().Add(c.SessionTimeout)
+	c.sessionTimer.Reset(c.SessionTimeout)
+}
+
+func (c *consumer) hasExpired() bool {
+	return !c.isDiscarded && !c.isWaiting() && !time.Now().Before(c.sessionEnd)
 }
 
 func (c *consumer) isWaiting() bool { return c.waiter != nil }
@@ -52,22 +54,29 @@ func (c *consumer) endWait(result outcome) {
 	}
 }
 
-// reserveMemory covers request, the assignment and the consumer's own fields.
+// reserveMemory covers the consumer's fields, and so also their encoding.
 func (c *consumer) reserveMemory() bool {
 	const consumerOverheadBytes, protocolOverheadBytes = 1024, 64
-	byteCount := consumerOverheadBytes + len(c.client.ID) + len(c.request.AppendTo(nil)) + protocolOverheadBytes*len(c.request.Protocols)
-	return c.memory.Resize(byteCount + len(c.assignment))
+	byteCount := consumerOverheadBytes + len(c.ClientID) + len(c.Assignment)
+	if c.InstanceID != nil {
+		byteCount += len(*c.InstanceID)
+	}
+	for _, protocol := range c.Protocols {
+		// The name may also be in the group.
+		byteCount += protocolOverheadBytes + 2*len(protocol.Name) + len(protocol.Subscription)
+	}
+	return c.memory.Resize(byteCount)
 }
 
 func (c *consumer) hasInstanceID(instanceID *string) bool {
-	return instanceID != nil && c.request.InstanceID != nil && *instanceID == *c.request.InstanceID
+	return instanceID != nil && c.InstanceID != nil && *instanceID == *c.InstanceID
 }
 
-// findSubscription returns what the consumer sent for an assignment protocol.
-func (c *consumer) findSubscription(protocol string) (metadata []byte, isSupported bool) {
-	index := slices.IndexFunc(c.request.Protocols, func(offered kmsg.JoinGroupRequestProtocol) bool { return offered.Name == protocol })
+// findSubscription returns what member sent for an assignment protocol.
+func findSubscription(member kafkastate.Member, protocol string) (subscription []byte, isSupported bool) {
+	index := slices.IndexFunc(member.Protocols, func(offered kafkastate.Protocol) bool { return offered.Name == protocol })
 	if index < 0 {
 		return nil, false
 	}
-	return c.request.Protocols[index].Metadata, true
+	return member.Protocols[index].Subscription, true
 }

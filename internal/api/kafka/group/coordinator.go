@@ -1,23 +1,28 @@
 // Package kafkagroup coordinates Kafka consumer groups with the classic protocol.
 //
-// A group's consumers are only in its coordinator's memory. Each generation replaces the group's
-// claim in the replicated state, and each commit is conditional on that claim. Gossip therefore
-// decides only who should coordinate: if two members do, the commits of one of them fail.
-// A claim outlasts its coordinator, and the group is not empty until the claim has expired.
+// A group's entry in the replicated state names its coordinator, and has its generation, members and assignments.
+// The coordinator caches the entry, and adds only timers and waiting requests. Three rules keep an outdated cache harmless:
+//
+//  1. A change is stored by compare-and-set before any consumer learns of it.
+//  2. An answer from the cache follows a leader read of the entry's version. Only a heartbeat may succeed without one.
+//  3. A commit is conditional on that version.
+//
+// Gossip therefore decides only who should coordinate, and a coordinator may unload a group at any time.
+// Below feature level 4 an entry has no members, and they join again after an unload.
 //
 // A consumer belongs to the token name in the context of its JoinGroup, as a cursor does.
 //
-// Errors are *kerr.Error or problem.Forbidden, or else come from the replicated state and are transient.
+// Errors wrap a *kerr.Error or problem.Forbidden, or else come from the replicated state and are transient.
 package kafkagroup
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -35,9 +40,10 @@ type Config struct {
 	ListCandidates func(groupName string) []string
 	// IsPartitioned, unless nil, reports whether other candidates reach a leader that this member does not.
 	IsPartitioned func() bool
+	Logger        *slog.Logger
 }
 
-// Coordinator is safe for concurrent use. Without groups it has no timer but that of RunClaimExpiry.
+// Coordinator is safe for concurrent use. Without groups it has no timer but that of RunReconciliation.
 type Coordinator struct {
 	config         Config
 	memory         budget.Budget
@@ -46,113 +52,112 @@ type Coordinator struct {
 	// mutex is taken after that of a group.
 	mutex  sync.Mutex
 	groups map[string]*group
-	// rejoinDeadlines has the claims whose groups this member should coordinate, and that are not in groups.
-	rejoinDeadlines map[kafkastate.GroupClaim]time.Time
 }
 
 // NewCoordinator returns a Coordinator without groups.
 func NewCoordinator(config Config) *Coordinator {
-	return &Coordinator{config: config, groups: map[string]*group{}, memory: budget.Budget{Limit: maxMemoryBytes, Granularity: 1, EvictionAge: math.MaxInt64}}
+	return &Coordinator{
+		config: config, groups: map[string]*group{},
+		memory: budget.Budget{Limit: kafkastate.MaxMembershipBytes, Granularity: 1, EvictionAge: math.MaxInt64},
+	}
 }
 
-// FindCoordinator returns the holder of the group's claim while it is a candidate, and otherwise the best candidate.
-func (c *Coordinator) FindCoordinator(ctx context.Context, groupName string) (name string, claim kafkastate.GroupClaim, err error) {
+// FindCoordinator returns the member that the group's entry names while that is a candidate, and otherwise the best candidate.
+func (c *Coordinator) FindCoordinator(ctx context.Context, groupName string) (name string, entry kafkastate.GroupEntry, err error) {
 	if service.ValidateCursorName(groupName) != nil {
-		return "", claim, kerr.InvalidGroupID
+		return "", entry, kerr.InvalidGroupID
 	}
-	if claim, err = c.config.Store.GetClaim(ctx, groupName); err != nil {
-		return "", claim, err
+	if entry, err = c.config.Store.GetGroupEntry(ctx, groupName); err != nil {
+		return "", entry, err
 	}
-	if name = c.selectCoordinator(groupName, claim.CoordinatorName); name == "" {
-		return "", claim, kerr.CoordinatorNotAvailable
+	if name = c.selectCoordinator(groupName, entry); name == "" {
+		return "", entry, kerr.CoordinatorNotAvailable
 	}
-	return name, claim, nil
+	return name, entry, nil
 }
 
-// selectCoordinator is FindCoordinator for a group whose claim holderName has. It returns "" if there is no candidate.
-func (c *Coordinator) selectCoordinator(groupName, holderName string) string {
+// selectCoordinator is FindCoordinator for a known entry. It returns "" if there is no candidate.
+func (c *Coordinator) selectCoordinator(groupName string, entry kafkastate.GroupEntry) string {
 	switch candidates := c.config.ListCandidates(groupName); {
 	case len(candidates) == 0:
 		return ""
-	case slices.Contains(candidates, holderName):
-		return holderName
+	case slices.Contains(candidates, entry.CoordinatorName):
+		return entry.CoordinatorName
 	default:
 		return candidates[0]
 	}
 }
 
-// getReplaceableClaim fails unless this member should coordinate the group.
-func (c *Coordinator) getReplaceableClaim(ctx context.Context, groupName string) (kafkastate.GroupClaim, error) {
-	name, claim, err := c.FindCoordinator(ctx, groupName)
-	if err == nil && name != c.config.Name {
-		err = kerr.NotCoordinator
-	}
-	return claim, err
+func (c *Coordinator) shouldCoordinate(groupName string, entry kafkastate.GroupEntry) bool {
+	return c.selectCoordinator(groupName, entry) == c.config.Name
 }
 
-// lockGroup returns nil if this member has no such group.
-func (c *Coordinator) lockGroup(name string) *group {
+// lockCachedGroup returns nil if this member has no such group. The group may be outdated.
+func (c *Coordinator) lockCachedGroup(name string) *group {
 	c.mutex.Lock()
 	found := c.groups[name]
 	c.mutex.Unlock()
 	if found == nil {
 		return nil
 	}
-	if found.mutex.Lock(); found.state == stateDead {
+	found.mutex.Lock()
+	if found.state == stateDead {
 		found.mutex.Unlock()
 		return nil
 	}
 	return found
 }
 
-func (c *Coordinator) lockOrCreateGroup(ctx context.Context, name string) (*group, error) {
+// lockCurrentGroup returns a group that was current at some time during the call, and loads it if necessary.
+// It fails with kerr.NotCoordinator unless this member should coordinate the group.
+func (c *Coordinator) lockCurrentGroup(ctx context.Context, name string) (*group, error) {
 	for {
-		if found := c.lockGroup(name); found != nil {
-			return found, nil
-		}
-		claim, err := c.getReplaceableClaim(ctx, name)
+		_, entry, err := c.FindCoordinator(ctx, name)
 		if err != nil {
 			return nil, err
 		}
-		c.mutex.Lock()
-		if c.groups[name] == nil {
-			c.groups[name] = &group{coordinator: c, name: name, state: stateEmpty, claim: claim, rejoinDeadline: c.getRejoinDeadlineLocked(claim)}
+		current := c.lockCachedGroup(name)
+		if current == nil {
+			if current = c.addLockedGroup(name); current == nil {
+				continue
+			}
+			err = current.loadGroup(ctx, entry)
+		} else if !current.isCurrent(entry) {
+			err = current.unloadIfOutdated(ctx)
 		}
-		c.mutex.Unlock()
+		if err == nil && current.state != stateDead {
+			return current, nil
+		}
+		if current.unlock(); err != nil {
+			return nil, err
+		}
 	}
 }
 
-// visitGroups calls visit for each group, with its mutex.
+// addLockedGroup returns nil if the group exists.
+func (c *Coordinator) addLockedGroup(name string) *group {
+	added := &group{coordinator: c, name: name, state: stateEmpty}
+	added.mutex.Lock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.groups[name] != nil {
+		return nil
+	}
+	c.groups[name] = added
+	return added
+}
+
+// visitGroups calls visit for each cached group, with its mutex.
 func (c *Coordinator) visitGroups(visit func(*group)) {
 	c.mutex.Lock()
 	names := slices.Collect(maps.Keys(c.groups))
 	c.mutex.Unlock()
 	for _, name := range names {
-		if current := c.lockGroup(name); current != nil {
+		if current := c.lockCachedGroup(name); current != nil {
 			visit(current)
-			current.mutex.Unlock()
+			current.unlock()
 		}
 	}
-}
-
-// ListGroupStates maps this member's groups to their states. Besides those with consumers or a claim,
-// it has the ones among knownNames that this member should coordinate.
-func (c *Coordinator) ListGroupStates(ctx context.Context, knownNames []string) (map[string]string, error) {
-	claimsByGroup, err := c.config.Store.ListClaims(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.unloadOutdatedGroups(ctx, claimsByGroup); err != nil {
-		return nil, err
-	}
-	statesByName := map[string]string{}
-	for _, name := range slices.AppendSeq(slices.Clip(knownNames), maps.Keys(claimsByGroup)) {
-		if claim := claimsByGroup[name]; statesByName[name] == "" && c.selectCoordinator(name, claim.CoordinatorName) == c.config.Name {
-			statesByName[name] = string(getUnloadedState(claim))
-		}
-	}
-	c.visitGroups(func(current *group) { statesByName[current.name] = string(current.state) })
-	return statesByName, nil
 }
 
 // CountGroups counts the groups that have consumers at this member.
@@ -165,5 +170,7 @@ func (c *Coordinator) CountGroups() int {
 // CountRebalances counts the generations that this Coordinator has started.
 func (c *Coordinator) CountRebalances() int64 { return c.rebalanceCount.Load() }
 
-// Close stops the timers of all groups. No other call may be in progress.
-func (c *Coordinator) Close() { c.visitGroups((*group).unloadGroup) }
+// UnloadGroups stops the timers of all groups, and changes no entry.
+func (c *Coordinator) UnloadGroups() {
+	c.visitGroups(func(current *group) { _ = current.unloadGroup(kerr.NotCoordinator) })
+}

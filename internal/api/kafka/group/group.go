@@ -3,7 +3,6 @@ package kafkagroup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +19,7 @@ const (
 	DeadStateName  = "Dead"
 )
 
-// state has the names that DescribeGroups reports.
+// state has the names that DescribeGroups reports. They are part of an entry's format.
 type state string
 
 const (
@@ -30,70 +29,101 @@ const (
 	// stateCompleting waits for the assignments in the SyncGroup of the first consumer.
 	stateCompleting state = "CompletingRebalance"
 	stateStable     state = "Stable"
-	stateDead       state = DeadStateName
+	// stateDead means that the group is unloaded.
+	stateDead state = DeadStateName
 )
 
-// group has methods that require mutex. It is held during writes of the claim, so that the claim
-// and the generation change together.
+// group has methods that require mutex. It is held during writes of the entry, so no request sees a change that is not stored.
 type group struct {
 	coordinator *Coordinator
 	name        string
 
-	mutex      sync.Mutex
-	state      state
-	generation int32
-	claim      kafkastate.GroupClaim
-	// rejoinDeadline is when the consumers of the claim that the group was created with can no longer be expected to join.
-	rejoinDeadline time.Time
-	protocol       string
-	// consumers is ordered by age. The first one computes the assignments.
+	mutex sync.Mutex
+	// entry is the one that the group was loaded from, or has last written.
+	entry                  kafkastate.GroupEntry
+	state                  state
+	generation             int32
+	protocolType, protocol string
+	// consumers starts with the one that computes the assignments.
 	consumers      []*consumer
 	rebalanceTimer *time.Timer
+	// rejoinDeadline is zero unless the group was loaded from an entry without members. Those may join until then.
+	rejoinDeadline time.Time
 }
 
-// startTimer calls expire with the mutex, unless the group is dead by then.
-func (g *group) startTimer(timeout time.Duration, expire func()) *time.Timer {
+// unlock keeps no empty group in memory.
+func (g *group) unlock() {
+	if g.state == stateEmpty {
+		_ = g.unloadGroup(nil)
+	}
+	g.mutex.Unlock()
+}
+
+// startTimer calls expire with the mutex if isDue is true then. It calls restart instead while
+// the replicated state is unreachable, because consumers cannot find their coordinator without it.
+func (g *group) startTimer(timeout time.Duration, isDue func() bool, expire, restart func()) *time.Timer {
 	return time.AfterFunc(timeout, func() {
+		time.Sleep(timeoutGracePeriod)
 		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		if g.state != stateDead {
+		defer g.unlock()
+		if g.state == stateDead || !isDue() {
+			return
+		}
+		if err := g.unloadIfOutdated(context.Background()); err != nil {
+			restart()
+		} else if g.state != stateDead {
 			expire()
 		}
 	})
 }
 
-func (g *group) addConsumer(ctx context.Context, client Client) *consumer {
-	added := &consumer{id: rand.Text(), client: client, tokenName: auth.GetGrant(ctx).GetTokenName(), memory: g.coordinator.memory.NewReservation(nil)}
-	added.sessionTimer = g.startTimer(maxSessionTimeout, func() {
-		g.removeConsumers(func(c *consumer) bool { return !c.isWaiting() && !time.Now().Before(c.sessionEnd) })
+// addConsumer starts the session of member.
+func (g *group) addConsumer(member kafkastate.Member) *consumer {
+	added := &consumer{Member: member, memory: g.coordinator.memory.NewReservation(nil)}
+	added.sessionTimer = g.startTimer(member.SessionTimeout, added.hasExpired, func() {
+		_ = g.removeConsumers(func(c *consumer) bool { return c == added }, "its session expired")
+	}, func() {
+		for _, current := range g.consumers {
+			current.renewSession()
+		}
 	})
+	added.renewSession()
 	g.consumers = append(g.consumers, added)
 	return added
 }
 
+// findFirstConsumer returns nil if no consumer is selected.
+func (g *group) findFirstConsumer(isSelected func(*consumer) bool) *consumer {
+	if index := slices.IndexFunc(g.consumers, isSelected); index >= 0 {
+		return g.consumers[index]
+	}
+	return nil
+}
+
+// findConsumer requires both IDs to match, unless instanceID is nil.
 func (g *group) findConsumer(id string, instanceID *string) (*consumer, error) {
-	if index := slices.IndexFunc(g.consumers, func(c *consumer) bool { return c.id == id }); index >= 0 {
-		return g.consumers[index], nil
-	}
-	if slices.ContainsFunc(g.consumers, func(c *consumer) bool { return c.hasInstanceID(instanceID) }) {
+	switch found := g.findFirstConsumer(func(c *consumer) bool { return c.hasInstanceID(instanceID) || instanceID == nil && c.ID == id }); {
+	case found == nil:
+		return nil, kerr.UnknownMemberID
+	case found.ID != id:
 		return nil, kerr.FencedInstanceID
+	default:
+		return found, nil
 	}
-	return nil, kerr.UnknownMemberID
 }
 
 // authorizeSender refuses a request in the name of another token's consumer. DescribeGroups shows every member ID.
 func (g *group) authorizeSender(ctx context.Context, id string, instanceID *string) (err error) {
 	for _, current := range g.consumers {
-		if current.id == id || current.hasInstanceID(instanceID) {
-			err = cmp.Or(err, auth.GetGrant(ctx).AuthorizeCursorOwner(g.name, current.tokenName))
+		if current.ID == id || current.hasInstanceID(instanceID) {
+			err = cmp.Or(err, auth.GetGrant(ctx).AuthorizeCursorOwner(g.name, current.TokenName))
 		}
 	}
 	return err
 }
 
-// discardConsumers fails the waiting requests of the selected consumers with cause, and reports whether there were any.
-func (g *group) discardConsumers(isSelected func(*consumer) bool, cause error) bool {
-	previousCount := len(g.consumers)
+// discardConsumers fails the waiting requests of the selected consumers with cause, and returns those consumers.
+func (g *group) discardConsumers(isSelected func(*consumer) bool, cause error) (discarded []*consumer) {
 	g.consumers = slices.DeleteFunc(g.consumers, func(c *consumer) bool {
 		if !isSelected(c) {
 			return false
@@ -101,24 +131,27 @@ func (g *group) discardConsumers(isSelected func(*consumer) bool, cause error) b
 		c.endWait(outcome{err: cause})
 		c.sessionTimer.Stop()
 		c.memory.Release()
+		c.isDiscarded, discarded = true, append(discarded, c)
 		return true
 	})
-	return len(g.consumers) < previousCount
+	return discarded
 }
 
-// removeConsumers rebalances the others.
-func (g *group) removeConsumers(isSelected func(*consumer) bool) (hasRemoved bool) {
-	if hasRemoved = g.discardConsumers(isSelected, kerr.UnknownMemberID); hasRemoved {
-		g.advanceRebalance()
+// removeConsumers stores the removal, and rebalances the others.
+func (g *group) removeConsumers(isSelected func(*consumer) bool, reason string) error {
+	removed := g.discardConsumers(isSelected, kerr.UnknownMemberID)
+	if len(g.consumers) == 0 {
+		return g.deleteGroup()
 	}
-	return hasRemoved
-}
-
-// unloadGroup makes the consumers find the coordinator and join again, after which they resume from the cursors.
-func (g *group) unloadGroup() {
-	g.discardConsumers(func(*consumer) bool { return true }, kerr.NotCoordinator)
-	g.setState(stateDead)
-	g.coordinator.mutex.Lock()
-	defer g.coordinator.mutex.Unlock()
-	delete(g.coordinator.groups, g.name)
+	wasStored := slices.ContainsFunc(removed, func(c *consumer) bool { return c.isStored })
+	if wasStored {
+		g.beginRebalance(removed[0], reason)
+	}
+	switch {
+	case g.state == statePreparing && g.areAllWaiting():
+		return g.startGeneration()
+	case wasStored:
+		return g.storeGroup()
+	}
+	return nil
 }

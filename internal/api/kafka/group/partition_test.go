@@ -3,6 +3,7 @@ package kafkagroup
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -24,5 +25,27 @@ func TestHeartbeatWithoutAQuorumFailsOnlyAtAPartitionedCoordinator(t *testing.T)
 		f.expectHeartbeat(first, nil)
 		isPartitioned = true
 		f.expectHeartbeat(first, kerr.NotCoordinator)
+	})
+}
+
+func TestNoSessionExpiresWithoutAQuorum(t *testing.T) {
+	runWithGroup(t, func(f fixture, first Sender) {
+		state := f.config.Store.State
+		// The mutex of the group orders these writes with the timers.
+		f.visitGroups(func(*group) { f.config.Store.State = unreachableState{state} })
+		time.Sleep(5*sessionTimeout + sessionTimeout/2)
+		f.visitGroups(func(*group) { f.config.Store.State = state })
+		f.expectHeartbeat(first, nil)
+	})
+}
+
+func TestCoordinatorWithoutAQuorumNeitherAssignsNorFences(t *testing.T) {
+	runWithGroup(t, func(f fixture, first Sender) {
+		moved := newFixture(f.t, f.config.Store, "b").restartSender(first)
+		f.config.Store.State = unreachableState{f.config.Store.State}
+		f.expectHeartbeat(moved, problem.NoQuorum)
+		<-f.startJoin(f.t.Context(), first, problem.NoQuorum)
+		_, err := f.sendSync(first)
+		f.expectError(err, problem.NoQuorum)
 	})
 }

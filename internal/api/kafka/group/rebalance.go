@@ -6,97 +6,93 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/quorlog/quorlog/internal/base/service"
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 )
 
-// getRebalanceTimeout allows for version 0, which has only a session timeout.
-func getRebalanceTimeout(request *kmsg.JoinGroupRequest) time.Duration {
-	if request.RebalanceTimeoutMillis <= 0 {
-		return time.Duration(request.SessionTimeoutMillis) * time.Millisecond
-	}
-	return time.Duration(request.RebalanceTimeoutMillis) * time.Millisecond
-}
-
-// setState bounds each phase of a rebalance: the consumers that it still waits for are then removed.
+// setState bounds each phase of a rebalance, and the wait of a group without consumers.
 func (g *group) setState(next state) {
 	if g.state = next; g.rebalanceTimer != nil {
 		g.rebalanceTimer.Stop()
+		g.rebalanceTimer = nil
 	}
 	if next != statePreparing && next != stateCompleting {
 		return
 	}
-	generation, timeout := g.generation, time.Duration(0)
+	var timeout time.Duration
 	for _, current := range g.consumers {
-		timeout = max(timeout, getRebalanceTimeout(current.request))
+		timeout = max(timeout, current.RebalanceTimeout)
 	}
-	g.rebalanceTimer = g.startTimer(timeout, func() {
-		if g.state == next && g.generation == generation {
-			g.removeConsumers(func(c *consumer) bool { return !c.isWaiting() })
-		}
-	})
-}
-
-// advanceRebalance follows each change of the consumers.
-func (g *group) advanceRebalance() {
-	ctx, cancel := context.WithTimeout(context.Background(), service.DefaultTimeout)
-	defer cancel()
 	if len(g.consumers) == 0 {
-		_ = g.releaseClaim(ctx) // A claim that remains expires.
-		g.unloadGroup()
-		return
+		timeout = time.Until(g.rejoinDeadline)
 	}
-	g.beginRebalance()
-	if !slices.ContainsFunc(g.consumers, func(c *consumer) bool { return !c.isWaiting() }) {
-		g.startGeneration(ctx)
-	}
+	var timer *time.Timer
+	timer = g.startTimer(timeout, func() bool { return g.rebalanceTimer == timer }, g.expirePhase, func() { g.setState(next) })
+	g.rebalanceTimer = timer
 }
 
-func (g *group) beginRebalance() {
-	if g.state != statePreparing {
+// expirePhase removes the consumers that the rebalance still waits for. As in Kafka, a static one that has
+// not joined stays until its session ends, and the new generation assigns partitions to it.
+func (g *group) expirePhase() {
+	isPreparing := g.state == statePreparing
+	isLate := func(c *consumer) bool { return !c.isWaiting() && (c.InstanceID == nil || !isPreparing) }
+	if isPreparing && slices.ContainsFunc(g.consumers, (*consumer).isWaiting) {
+		g.discardConsumers(isLate, kerr.UnknownMemberID)
+		_ = g.startGeneration() // The waiting consumers get the error.
+		return
+	}
+	if g.removeConsumers(isLate, "it missed the rebalance timeout") == nil && isPreparing && g.state == statePreparing {
 		g.setState(statePreparing)
-		for _, current := range g.consumers {
-			current.endWait(outcome{err: kerr.RebalanceInProgress})
-		}
 	}
 }
 
-// startGeneration replaces the claim before any consumer learns of the generation. A commit of an
-// earlier one is therefore either visible to the partition's next owner, or never takes effect.
-func (g *group) startGeneration(ctx context.Context) {
-	config := &g.coordinator.config
-	claim, err := config.Store.ReplaceClaim(ctx, g.claim, config.Name, g.getRejoinTimeout())
-	if err != nil {
-		g.unloadGroup()
+func (g *group) areAllWaiting() bool {
+	return !slices.ContainsFunc(g.consumers, func(c *consumer) bool { return !c.isWaiting() })
+}
+
+// beginRebalance logs what cause has done.
+func (g *group) beginRebalance(cause *consumer, reason string) {
+	if g.state == statePreparing {
 		return
 	}
-	leader := g.consumers[0]
-	protocol, _ := g.selectProtocol(leader.request)
-	g.claim, g.generation, g.protocol = claim, g.generation+1, protocol
-	g.setState(stateCompleting)
-	g.coordinator.rebalanceCount.Add(1)
-	var subscriptions []kmsg.JoinGroupResponseMember
-	for _, current := range g.consumers {
-		metadata, _ := current.findSubscription(protocol)
-		subscriptions = append(subscriptions, kmsg.JoinGroupResponseMember{MemberID: current.id, InstanceID: current.request.InstanceID, ProtocolMetadata: metadata})
+	if g.state != stateEmpty {
+		g.coordinator.config.Logger.Info("rebalancing a Kafka group",
+			"group", g.name, "generation", g.generation, "client_id", cause.ClientID, "client", cause.ClientHost, "reason", reason)
 	}
+	g.setState(statePreparing)
 	for _, current := range g.consumers {
-		response := &kmsg.JoinGroupResponse{Generation: g.generation, ProtocolType: &leader.request.ProtocolType, Protocol: &protocol, LeaderID: leader.id, MemberID: current.id}
-		if current.assignment = nil; current == leader {
-			response.Members = subscriptions
-		}
-		current.endWait(outcome{joined: response})
+		current.endWait(outcome{err: kerr.RebalanceInProgress})
 	}
 }
 
-// selectProtocol returns the first assignment protocol of request that all other consumers support.
-func (g *group) selectProtocol(request *kmsg.JoinGroupRequest) (name string, exists bool) {
-	for _, offered := range request.Protocols {
+// startGeneration stores the generation before any consumer learns of it. A commit of an earlier one
+// is therefore either visible to the partition's next owner, or never takes effect. Some consumer must be waiting.
+func (g *group) startGeneration() error {
+	leaderIndex := slices.IndexFunc(g.consumers, (*consumer).isWaiting)
+	g.consumers[0], g.consumers[leaderIndex] = g.consumers[leaderIndex], g.consumers[0]
+	g.protocol, _ = g.selectProtocol(g.consumers[0].Member, nil)
+	g.generation++
+	g.setState(stateCompleting)
+	for _, current := range g.consumers {
+		current.isStored, current.Assignment = true, nil
+		current.reserveMemory() // It only shrinks.
+	}
+	if err := g.storeGroup(); err != nil {
+		return err
+	}
+	g.coordinator.rebalanceCount.Add(1)
+	for _, current := range g.consumers {
+		current.endWait(outcome{joined: g.buildJoinResponse(current)})
+	}
+	return nil
+}
+
+// selectProtocol returns the first assignment protocol of member that all consumers but excluded support.
+func (g *group) selectProtocol(member kafkastate.Member, excluded *consumer) (name string, exists bool) {
+	for _, offered := range member.Protocols {
 		if !slices.ContainsFunc(g.consumers, func(c *consumer) bool {
-			_, isSupported := c.findSubscription(offered.Name)
-			isSender := c.id == request.MemberID || c.hasInstanceID(request.InstanceID)
-			return !isSender && (!isSupported || c.request.ProtocolType != request.ProtocolType)
+			_, isSupported := findSubscription(c.Member, offered.Name)
+			return c != excluded && !isSupported
 		}) {
 			return offered.Name, true
 		}
@@ -104,16 +100,19 @@ func (g *group) selectProtocol(request *kmsg.JoinGroupRequest) (name string, exi
 	return "", false
 }
 
-// awaitOutcome runs without the mutex. It removes a consumer whose connection ends first, because
-// the partition would otherwise be assigned to it until its session ends.
+// awaitOutcome runs without the mutex. If the connection ends first, it removes a consumer that cannot return because it
+// does not know its ID. Any other keeps its partitions, because the connection also ends when this member stops.
 func (g *group) awaitOutcome(ctx context.Context, waiter chan outcome) outcome {
 	select {
 	case result := <-waiter:
 		return result
 	case <-ctx.Done():
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.removeConsumers(func(c *consumer) bool { return c.waiter == waiter })
-		return outcome{err: kerr.NotCoordinator}
 	}
+	g.mutex.Lock()
+	defer g.unlock()
+	if len(waiter) > 0 {
+		return <-waiter
+	}
+	_ = g.removeConsumers(func(c *consumer) bool { return c.waiter == waiter && !c.isStored }, "its connection ended")
+	return outcome{err: kerr.NotCoordinator}
 }

@@ -3,8 +3,10 @@ package kafkagroup
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 )
@@ -17,49 +19,53 @@ type Sender struct {
 	InstanceID *string
 }
 
-func (c *Coordinator) getUnknownGroupError(ctx context.Context, groupName string) error {
-	_, err := c.getReplaceableClaim(ctx, groupName)
-	return cmp.Or[error](err, kerr.UnknownMemberID)
-}
-
-// lockSender renews the session of a consumer of the current generation. Without an error, the group is locked.
-func (c *Coordinator) lockSender(ctx context.Context, sender Sender) (*group, *consumer, error) {
-	current := c.lockGroup(sender.GroupName)
-	if current == nil {
-		return nil, nil, c.getUnknownGroupError(ctx, sender.GroupName)
+// admitSender renews the session of a consumer of the current generation.
+func (g *group) admitSender(ctx context.Context, sender Sender) (*consumer, error) {
+	found, err := g.findConsumer(sender.MemberID, sender.InstanceID)
+	if err = cmp.Or(err, g.authorizeSender(ctx, sender.MemberID, nil)); err != nil {
+		return nil, err
 	}
-	found, err := current.findConsumer(sender.MemberID, sender.InstanceID)
-	if err = cmp.Or(err, current.authorizeSender(ctx, sender.MemberID, nil)); err == nil && sender.Generation != current.generation {
-		err = kerr.IllegalGeneration
-	}
-	if found == nil {
-		// An outdated group lacks the member IDs that a later coordinator has issued.
-		return nil, nil, cmp.Or(current.unlockAndCheckClaim(ctx), err)
-	}
-	if err != nil {
-		current.mutex.Unlock()
-		return nil, nil, err
+	if sender.Generation != g.generation {
+		return nil, kerr.IllegalGeneration
 	}
 	found.renewSession()
+	return found, nil
+}
+
+// lockSender is admitSender on a group that is locked unless there is an error. It needs no leader read if the cached
+// group admits the sender and isSufficient. A refusal always does, because it takes the consumer's partitions away.
+func (c *Coordinator) lockSender(ctx context.Context, sender Sender, isSufficient func(*group) bool) (*group, *consumer, error) {
+	if cached := c.lockCachedGroup(sender.GroupName); cached != nil {
+		if found, err := cached.admitSender(ctx, sender); err == nil && isSufficient(cached) {
+			return cached, found, nil
+		}
+		cached.unlock()
+	}
+	current, err := c.lockCurrentGroup(ctx, sender.GroupName)
+	if err != nil {
+		return nil, nil, err
+	}
+	found, err := current.admitSender(ctx, sender)
+	if err != nil {
+		current.unlock()
+		return nil, nil, err
+	}
 	return current, found, nil
 }
 
-// RecordHeartbeat also finds out whether another member has taken the group, or should.
+// RecordHeartbeat also finds out whether another member has taken the group, or should. It succeeds while the whole cluster has no leader.
 func (c *Coordinator) RecordHeartbeat(ctx context.Context, sender Sender) error {
-	checkContext, cancel := context.WithTimeout(ctx, claimCheckTimeout)
+	checkContext, cancel := context.WithTimeout(ctx, entryCheckTimeout)
 	defer cancel()
-	coordinatorName, claim, checkError := c.FindCoordinator(checkContext, sender.GroupName)
-	isPartitioned := checkError != nil && c.config.IsPartitioned != nil && c.config.IsPartitioned()
-	current, _, err := c.lockSender(ctx, sender)
+	_, entry, checkError := c.FindCoordinator(checkContext, sender.GroupName)
+	if checkError != nil && c.unloadIfPartitioned() {
+		return kerr.NotCoordinator
+	}
+	current, _, err := c.lockSender(ctx, sender, func(cached *group) bool { return checkError != nil || cached.isCurrent(entry) })
 	if err != nil {
 		return err
 	}
-	defer current.mutex.Unlock()
-	// The sender learned its generation before the check, so claim is not older than the group's.
-	if isPartitioned || checkError == nil && (claim != current.claim || coordinatorName != c.config.Name) {
-		current.unloadGroup()
-		return kerr.NotCoordinator
-	}
+	defer current.unlock()
 	if current.state == statePreparing {
 		return kerr.RebalanceInProgress
 	}
@@ -68,41 +74,61 @@ func (c *Coordinator) RecordHeartbeat(ctx context.Context, sender Sender) error 
 
 // GetCommitFence returns the condition under which the sender may write the group's cursors. A
 // sender with a negative generation is outside the group, and may write only while it is empty.
-func (c *Coordinator) GetCommitFence(ctx context.Context, sender Sender) (event.StateCondition, error) {
+//
+// A fence also fails after a change that leaves the sender's generation valid, such as a new coordinator.
+// The caller then asks again with that fence as failedFence, which is zero otherwise.
+func (c *Coordinator) GetCommitFence(ctx context.Context, sender Sender, failedFence event.StateCondition) (event.StateCondition, error) {
 	if sender.Generation < 0 {
-		claim, err := c.getReplaceableClaim(ctx, sender.GroupName)
-		if current := c.lockGroup(sender.GroupName); current != nil {
-			err = cmp.Or[error](current.unlockAndCheckClaim(ctx), kerr.UnknownMemberID)
-		} else if err == nil && getUnloadedState(claim) != stateEmpty {
-			err = kerr.UnknownMemberID
+		current, err := c.lockCurrentGroup(ctx, sender.GroupName)
+		if err != nil {
+			return event.StateCondition{}, err
 		}
-		return claim.Fence, err
+		defer current.unlock()
+		if current.state != stateEmpty {
+			return event.StateCondition{}, kerr.UnknownMemberID
+		}
+		return current.entry.Fence, nil
 	}
-	current, _, err := c.lockSender(ctx, sender)
+	current, _, err := c.lockSender(ctx, sender, func(cached *group) bool {
+		return cached.entry.Fence != failedFence && cached.state != stateCompleting
+	})
 	if err != nil {
 		return event.StateCondition{}, err
 	}
-	defer current.mutex.Unlock()
+	defer current.unlock()
 	if current.state == stateCompleting {
-		err = kerr.RebalanceInProgress
+		return event.StateCondition{}, kerr.RebalanceInProgress
 	}
-	return current.claim.Fence, err
+	return current.entry.Fence, nil
 }
 
-// LeaveGroup removes the sender, which its InstanceID names if its MemberID is empty. It ignores the generation.
-func (c *Coordinator) LeaveGroup(ctx context.Context, sender Sender) error {
-	current := c.lockGroup(sender.GroupName)
-	if current == nil {
-		return c.getUnknownGroupError(ctx, sender.GroupName)
+// LeaveGroup removes the members together, and returns an error or nil for each. An InstanceID alone names a static one.
+func (c *Coordinator) LeaveGroup(ctx context.Context, groupName string, members []kmsg.LeaveGroupRequestMember) (results []error, err error) {
+	// A consumer closes its connection without waiting for the response.
+	current, err := c.lockCurrentGroup(context.WithoutCancel(ctx), groupName)
+	if err != nil {
+		return nil, err
 	}
-	defer current.mutex.Unlock()
-	if err := current.authorizeSender(ctx, sender.MemberID, sender.InstanceID); err != nil {
-		return err
+	defer current.unlock()
+	isLeaving, reason := map[*consumer]bool{}, "it left"
+	for _, member := range members {
+		if err := current.authorizeSender(ctx, member.MemberID, member.InstanceID); err != nil {
+			return nil, err
+		}
+		static := current.findFirstConsumer(func(c *consumer) bool { return c.hasInstanceID(member.InstanceID) })
+		if member.MemberID == "" && static != nil {
+			member.MemberID = static.ID
+		}
+		found, err := current.findConsumer(member.MemberID, member.InstanceID)
+		if results = append(results, err); err == nil {
+			isLeaving[found] = true
+		}
+		if member.Reason != nil && *member.Reason != "" {
+			reason = fmt.Sprintf("it left: %.255s", *member.Reason)
+		}
 	}
-	if !current.removeConsumers(func(c *consumer) bool {
-		return c.id == sender.MemberID || sender.MemberID == "" && c.hasInstanceID(sender.InstanceID)
-	}) {
-		return kerr.UnknownMemberID
+	if len(isLeaving) == 0 {
+		return results, nil
 	}
-	return nil
+	return results, current.removeConsumers(func(c *consumer) bool { return isLeaving[c] }, reason)
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-// evictEntry frees one key of the namespace, because nothing deletes the entry of a producer, or of a
-// group that ended together with its coordinator. A live group without its entry only rebalances.
+// evictEntry frees one key of the namespace, because nothing deletes the entry of a producer.
+// Groups share the namespace only while their entries have no members, and then rebalance after an eviction.
 func (s Store) evictEntry(ctx context.Context) error {
 	candidates, err := s.listEvictionCandidates(ctx)
 	if len(candidates) == 0 {
@@ -27,7 +27,7 @@ func (s Store) listEvictionCandidates(ctx context.Context) ([]service.StateEntry
 	if err != nil {
 		return nil, err
 	}
-	if len(producers) <= retainedProducerCount {
+	if len(producers) <= retainedProducerCount && !s.StoresMembership() {
 		return s.State.ListState(ctx, groupPrefix)
 	}
 	withoutFloor := slices.DeleteFunc(slices.Clone(producers), func(entry service.StateEntry) bool {

@@ -9,85 +9,128 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
-// GroupClaim is a member's right to coordinate one generation of a group.
-type GroupClaim struct {
-	// CoordinatorName is empty if no member has claimed the group.
+// GroupEntry is what the replicated state has of a group, apart from its Membership.
+type GroupEntry struct {
+	// CoordinatorName is empty if the group has no entry.
 	CoordinatorName string
-	// RejoinTimeout bounds how long the generation's running consumers take to join again after their
-	// coordinator has lost them. It is 0 in a claim that was written below wire.FeatureLevel3.
-	RejoinTimeout time.Duration
-	// Fence holds until the claim is replaced or deleted.
+	// Fence holds until the entry is replaced or deleted.
 	Fence event.StateCondition
+
+	// HasMembership is false in an entry that was written below wire.FeatureLevel4, and the other two are then empty.
+	HasMembership       bool
+	State, ProtocolType string
+	// RejoinTimeout is set instead of them at wire.FeatureLevel3. It bounds how long the consumers
+	// take to join again after their coordinator has lost them.
+	RejoinTimeout time.Duration
 }
 
-// GetClaim returns the current claim of a group.
-func (s Store) GetClaim(ctx context.Context, groupName string) (GroupClaim, error) {
+// GetGroupEntry does not read the Membership.
+func (s Store) GetGroupEntry(ctx context.Context, groupName string) (GroupEntry, error) {
 	entry, err := s.getEntry(ctx, groupPrefix+groupName)
 	if err != nil {
-		return GroupClaim{}, err
+		return GroupEntry{}, err
 	}
-	return decodeClaim(entry)
+	return decodeGroupEntry(entry)
 }
 
-// ListClaims returns the claims by the group's name.
-func (s Store) ListClaims(ctx context.Context) (map[string]GroupClaim, error) {
+// GetGroup needs wire.FeatureLevel4. It returns problem.NotFound if the group has no entry.
+func (s Store) GetGroup(ctx context.Context, groupName string) (entry GroupEntry, membership Membership, err error) {
+	stored, err := s.State.GetWholeEntry(ctx, groupPrefix+groupName)
+	if err == nil {
+		entry, err = decodeGroupEntry(stored)
+	}
+	if err == nil && entry.HasMembership {
+		_, attachment := logstate.Detach(stored.Value)
+		membership, err = decodeMembership(attachment)
+	}
+	return entry, membership, err
+}
+
+// ListGroupEntries returns the entries by the group's name.
+func (s Store) ListGroupEntries(ctx context.Context) (map[string]GroupEntry, error) {
 	entries, err := s.State.ListState(ctx, groupPrefix)
 	if err != nil {
 		return nil, err
 	}
-	claimsByGroup := make(map[string]GroupClaim, len(entries))
+	entriesByGroup := make(map[string]GroupEntry, len(entries))
 	for _, entry := range entries {
-		if claimsByGroup[strings.TrimPrefix(entry.Key, groupPrefix)], err = decodeClaim(entry); err != nil {
+		if entriesByGroup[strings.TrimPrefix(entry.Key, groupPrefix)], err = decodeGroupEntry(entry); err != nil {
 			return nil, err
 		}
 	}
-	return claimsByGroup, nil
+	return entriesByGroup, nil
 }
 
-// ReplaceClaim returns problem.VersionConflict unless previous is current.
-func (s Store) ReplaceClaim(ctx context.Context, previous GroupClaim, coordinatorName string, rejoinTimeout time.Duration) (claim GroupClaim, err error) {
-	claim = GroupClaim{CoordinatorName: coordinatorName, Fence: previous.Fence}
-	if s.GetFeatureLevel() >= wire.FeatureLevel3 {
-		claim.RejoinTimeout = rejoinTimeout.Truncate(time.Millisecond)
+// StoresMembership reports whether ReplaceGroup stores its membership.
+func (s Store) StoresMembership() bool { return s.GetFeatureLevel() >= wire.FeatureLevel4 }
+
+// ReplaceGroup stores as much as the feature level permits, and returns the entry as GetGroupEntry then does.
+// entry.HasMembership is that of the replaced entry, which may show the level before this member has learned it.
+// It fails with problem.VersionConflict unless entry.Fence holds, and with problem.TooLarge beyond a quota.
+func (s Store) ReplaceGroup(ctx context.Context, entry GroupEntry, membership Membership) (stored GroupEntry, err error) {
+	stored = GroupEntry{CoordinatorName: entry.CoordinatorName, Fence: entry.Fence}
+	if entry.HasMembership || s.StoresMembership() {
+		stored.HasMembership, stored.State, stored.ProtocolType = true, entry.State, entry.ProtocolType
+		value := logstate.Attach(stored.encode(), membership.encode())
+		stored.Fence.Version, err = s.State.WriteState(ctx, service.StateWrite{Key: entry.Fence.Key, Value: value, Condition: entry.Fence})
+		return stored, err
 	}
-	claim.Fence.Version, err = s.replaceEntry(ctx, previous.Fence, encodeClaim(claim))
-	return claim, err
+	if s.GetFeatureLevel() >= wire.FeatureLevel3 {
+		stored.RejoinTimeout = entry.RejoinTimeout.Truncate(time.Millisecond)
+	}
+	stored.Fence.Version, err = s.replaceEntry(ctx, entry.Fence, stored.encode())
+	return stored, err
 }
 
-// DeleteClaim returns problem.VersionConflict unless claim is current.
-func (s Store) DeleteClaim(ctx context.Context, claim GroupClaim) error {
-	_, err := s.replaceEntry(ctx, claim.Fence, nil)
+// DeleteGroup returns problem.VersionConflict unless entry.Fence holds.
+func (s Store) DeleteGroup(ctx context.Context, entry GroupEntry) error {
+	_, err := s.replaceEntry(ctx, entry.Fence, nil)
 	return err
 }
 
-func encodeClaim(claim GroupClaim) []byte {
+func (e GroupEntry) encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{formatVersion}}
-	encoder.PutString(claim.CoordinatorName)
-	if claim.RejoinTimeout > 0 {
-		encoder.Buffer[0] = extendedClaimVersion
-		encoder.PutUvarint(uint64(claim.RejoinTimeout.Milliseconds()))
+	encoder.PutString(e.CoordinatorName)
+	if e.HasMembership {
+		encoder.Buffer[0] = membershipGroupVersion
+		encoder.PutString(e.State)
+		encoder.PutString(e.ProtocolType)
+	} else if e.RejoinTimeout > 0 {
+		encoder.Buffer[0] = rejoinGroupVersion
+		encoder.PutUvarint(uint64(e.RejoinTimeout.Milliseconds()))
 	}
 	return encoder.Buffer
 }
 
-func decodeClaim(entry service.StateEntry) (GroupClaim, error) {
-	claim := GroupClaim{Fence: newCondition(entry)}
+func decodeGroupEntry(entry service.StateEntry) (GroupEntry, error) {
+	decoded := GroupEntry{Fence: newCondition(entry)}
 	if entry.Value == nil {
-		return claim, nil
+		return decoded, nil
 	}
-	decoder := wire.NewDecoder(entry.Value)
+	value, _ := logstate.Detach(entry.Value)
+	decoder := wire.NewDecoder(value)
 	version := decoder.ReadUint8()
-	if version != formatVersion && version != extendedClaimVersion {
-		decoder.Failf("a Kafka group's entry has version %d; this release reads versions up to %d", version, extendedClaimVersion)
+	if version < formatVersion || version > membershipGroupVersion {
+		decoder.Failf("a Kafka group's entry has version %d; this release reads versions up to %d", version, membershipGroupVersion)
 	}
-	if claim.CoordinatorName = decoder.ReadString(); version == extendedClaimVersion {
-		// The timeout is the sum of two that JoinGroup states as int32.
-		millis := decoder.ReadUvarint()
-		if claim.RejoinTimeout = time.Duration(millis) * time.Millisecond; millis == 0 || millis > math.MaxUint32 {
-			decoder.Failf("a Kafka group's entry has a rejoin timeout of %d ms, expected 1 to %d", millis, uint32(math.MaxUint32))
-		}
+	decoded.CoordinatorName = decoder.ReadString()
+	switch version {
+	case membershipGroupVersion:
+		decoded.HasMembership, decoded.State, decoded.ProtocolType = true, decoder.ReadString(), decoder.ReadString()
+	case rejoinGroupVersion:
+		decoded.RejoinTimeout = readTimeout(decoder)
 	}
-	return claim, decoder.Finish()
+	return decoded, decoder.Finish()
+}
+
+// readTimeout accepts the sum of two timeouts that JoinGroup states as int32.
+func readTimeout(decoder *wire.Decoder) time.Duration {
+	millis := decoder.ReadUvarint()
+	if millis == 0 || millis > math.MaxUint32 {
+		decoder.Failf("a Kafka group's entry has a timeout of %d ms, expected 1 to %d", millis, uint32(math.MaxUint32))
+	}
+	return time.Duration(millis) * time.Millisecond
 }

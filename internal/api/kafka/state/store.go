@@ -2,6 +2,7 @@
 //
 //	kafka/group/NAME               version u8 = 1 | coordinator name bytes
 //	                               version u8 = 2 | coordinator name bytes | rejoin timeout in milliseconds uvarint
+//	                               version u8 = 3 | coordinator name bytes | state bytes | protocol type bytes, with a Membership attached
 //	kafka/producer/ID[/PARTITION]  version u8 = 1 | epoch uvarint | sequence floor uvarint
 //	                               version u8 = 2 | epoch uvarint | sequence floor uvarint | reused end uvarint | maximum record count uvarint
 //
@@ -21,9 +22,11 @@ import (
 
 const (
 	formatVersion = 1
-	// extendedProducerVersion and extendedClaimVersion need wire.FeatureLevel3.
+	// extendedProducerVersion and rejoinGroupVersion need wire.FeatureLevel3.
 	extendedProducerVersion = 2
-	extendedClaimVersion    = 2
+	rejoinGroupVersion      = 2
+	// membershipGroupVersion needs wire.FeatureLevel4.
+	membershipGroupVersion = 3
 
 	groupPrefix    = logstate.KafkaGroupPrefix
 	producerPrefix = logstate.KafkaPrefix + "producer/"
@@ -34,6 +37,7 @@ const (
 // State is the part of *logstate.Client that a Store uses.
 type State interface {
 	GetEntry(ctx context.Context, key string) (service.StateEntry, error)
+	GetWholeEntry(ctx context.Context, key string) (service.StateEntry, error)
 	ListState(ctx context.Context, prefix string) ([]service.StateEntry, error)
 	WriteState(ctx context.Context, write service.StateWrite) (event.Index, error)
 }

@@ -1,14 +1,19 @@
 package kafkastate
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
@@ -27,25 +32,43 @@ func TestBatchesAndTheirRetriesUnwrapThroughManyWraps(t *testing.T) {
 	})
 }
 
-func TestFullNamespaceEvictsTheOldestGroupAndKeepsProducers(t *testing.T) {
-	store, ctx := Store{State: servicetest.NewState(3), GetFeatureLevel: servicetest.GetMaxFeatureLevel}, t.Context()
+func createGroup(t *testing.T, store Store, name string) (GroupEntry, error) {
+	entry, _ := store.GetGroupEntry(t.Context(), name)
+	entry.CoordinatorName, entry.State, entry.ProtocolType, entry.RejoinTimeout = "g", "S", "c", time.Second
+	return store.ReplaceGroup(t.Context(), entry, Membership{})
+}
+
+func TestFullNamespaceEvictsTheOldestGroupBelowLevel4AndKeepsProducers(t *testing.T) {
+	store, ctx := Store{State: servicetest.NewState(3), GetFeatureLevel: func() wire.FeatureLevel { return wire.FeatureLevel3 }}, t.Context()
 	if _, err := store.LocateBatch(ctx, ProducerKey{ID: 7}, BatchHeader{Epoch: 1}); err != nil {
 		t.Fatal(err)
 	}
 	for index := range 3 {
-		absent, _ := store.GetClaim(ctx, fmt.Sprint(index))
-		if _, err := store.ReplaceClaim(ctx, absent, "gateway", time.Minute); err != nil {
+		if _, err := createGroup(t, store, fmt.Sprint(index)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	oldest, _ := store.GetClaim(ctx, "0")
+	oldest, _ := store.GetGroupEntry(ctx, "0")
 	if located, _ := store.LocateBatch(ctx, ProducerKey{ID: 7}, BatchHeader{}); !located.IsFenced || oldest.CoordinatorName != "" {
-		t.Errorf("the old epoch has isFenced=%v, and the oldest group the claim %+v", located.IsFenced, oldest)
+		t.Errorf("the old epoch has isFenced=%v, and the oldest group the entry %+v", located.IsFenced, oldest)
+	}
+}
+
+func TestNothingEvictsAGroupFromLevel4(t *testing.T) {
+	store, ctx := Store{State: servicetest.NewState(2), GetFeatureLevel: servicetest.GetMaxFeatureLevel}, t.Context()
+	written, err := createGroup(t, store, "billing")
+	for producerID := range int64(2) {
+		_, locateError := store.LocateBatch(ctx, ProducerKey{ID: producerID}, BatchHeader{Epoch: 1})
+		err = errors.Join(err, locateError)
+	}
+	_, refusal := createGroup(t, store, "audit")
+	if stored, _ := store.GetGroupEntry(ctx, "billing"); stored != written || err != nil || !errors.Is(refusal, problem.TooLarge) {
+		t.Errorf("the group has the entry %+v after the errors %v and %v, expected %+v after only the second", stored, err, refusal, written)
 	}
 }
 
 func TestEvictionKeepsTheFloorOfAnOldProducer(t *testing.T) {
-	store := Store{State: servicetest.NewState(retainedProducerCount + 1)}
+	store := Store{State: servicetest.NewState(retainedProducerCount + 1), GetFeatureLevel: servicetest.GetMaxFeatureLevel}
 	requireSequence := func(producerID int64, epoch int16, expected Sequence) {
 		if actual, err := store.LocateBatch(t.Context(), ProducerKey{ID: producerID}, BatchHeader{Epoch: epoch, First: Sequence(expected.Wrap())}); actual.First != expected || err != nil {
 			t.Fatalf("producer %d got sequence %d and error %v, expected %d", producerID, actual.First, err, expected)
@@ -61,12 +84,12 @@ func TestEvictionKeepsTheFloorOfAnOldProducer(t *testing.T) {
 }
 
 func TestEntriesHaveTheReleasedFormat(t *testing.T) {
-	claim, producer := encodeClaim(GroupClaim{CoordinatorName: "g"}), Producer{Epoch: 3, Floor: floorStep}.encode()
+	claim, producer := GroupEntry{CoordinatorName: "g"}.encode(), Producer{Epoch: 3, Floor: floorStep}.encode()
 	if string(claim) != "\x01\x01g" || string(producer) != "\x01\x03\x80\x80\x80\x80\x02" {
 		t.Errorf("the claim is %x and the producer %x", claim, producer)
 	}
-	claim[0], producer[0] = extendedClaimVersion+1, extendedProducerVersion+1
-	_, claimError := decodeClaim(service.StateEntry{Value: claim})
+	claim[0], producer[0] = membershipGroupVersion+1, extendedProducerVersion+1
+	_, claimError := decodeGroupEntry(service.StateEntry{Value: claim})
 	if _, producerError := decodeProducer(producer); claimError == nil || producerError == nil {
 		t.Errorf("an unknown version gives the errors %v and %v", claimError, producerError)
 	}
@@ -83,24 +106,54 @@ func TestExtendedProducerEntryNeedsFeatureLevel3(t *testing.T) {
 	}
 }
 
-func TestRejoinTimeoutOfClaimNeedsFeatureLevel3(t *testing.T) {
-	for level, expected := range map[wire.FeatureLevel]string{wire.FeatureLevel2: "\x01\x01g", wire.FeatureLevel3: "\x02\x01g\xe8\x07"} {
+func TestGroupEntryHasTheFormatOfItsFeatureLevel(t *testing.T) {
+	for level, expected := range map[wire.FeatureLevel]string{
+		wire.FeatureLevel2: "\x01\x01g", wire.FeatureLevel3: "\x02\x01g\xe8\x07", wire.FeatureLevel4: "\x03\x01g\x01S\x01c",
+	} {
 		store := Store{State: servicetest.NewState(1), GetFeatureLevel: func() wire.FeatureLevel { return level }}
-		absent, _ := store.GetClaim(t.Context(), "billing")
-		written, err := store.ReplaceClaim(t.Context(), absent, "g", time.Second)
-		stored, _ := store.GetClaim(t.Context(), "billing")
-		if entry, _ := store.getEntry(t.Context(), groupPrefix+"billing"); string(entry.Value) != expected || stored != written || err != nil {
-			t.Errorf("at level %d the claim %+v is stored as %x and read as %+v, with the error %v; expected %x", level, written, entry.Value, stored, err, expected)
+		written, err := createGroup(t, store, "billing")
+		stored, _ := store.GetGroupEntry(t.Context(), "billing")
+		entry, _ := store.getEntry(t.Context(), groupPrefix+"billing")
+		value, attachment := logstate.Detach(entry.Value)
+		if string(value) != expected || (attachment != nil) != (level == wire.FeatureLevel4) || stored != written || err != nil {
+			t.Errorf("at level %d, %+v is stored as %x and read as %+v, with the error %v; expected %x", level, written, entry.Value, stored, err, expected)
 		}
 	}
 }
 
-func FuzzDecodeClaim(f *testing.F) {
-	f.Add(encodeClaim(GroupClaim{CoordinatorName: "gateway-1"}))
-	f.Add(encodeClaim(GroupClaim{CoordinatorName: "gateway-1", RejoinTimeout: time.Minute}))
-	f.Fuzz(func(t *testing.T, value []byte) {
-		if claim, err := decodeClaim(service.StateEntry{Value: value}); err == nil && value != nil && string(encodeClaim(claim)) != string(value) {
-			t.Errorf("%x decodes to %+v, which has another encoding", value, claim)
+// Each member has its topics in another order, as those of kafka-python do.
+func TestMembershipOfManyTopicsFitsAnAttachment(t *testing.T) {
+	membership := Membership{Generation: 7, Protocol: "range"}
+	for index := range 256 {
+		var subscription []byte
+		for _, topic := range rand.Perm(1000) {
+			subscription = fmt.Appendf(subscription, "\x00\x1ddepot-%04d.parcel-scans.v%04x", topic, uint16(topic*topic*7919))
+		}
+		membership.Members = append(membership.Members, Member{
+			ID: fmt.Sprint(index), InstanceID: new("pod"), ClientID: "billing", ClientHost: "10.0.0.1", TokenName: "billing",
+			SessionTimeout: time.Second, RebalanceTimeout: time.Minute, Assignment: subscription[:1500],
+			Protocols: []Protocol{{"range", subscription}, {"roundrobin", subscription}},
+		})
+	}
+	attachment := membership.encode()
+	t.Logf("the attachment has %d bytes", len(attachment))
+	decoded, err := decodeMembership(attachment)
+	if isEqual := reflect.DeepEqual(decoded, membership); !isEqual || err != nil || len(attachment) > logstate.MaxGroupAttachmentBytes {
+		t.Errorf("the attachment has %d bytes, and decodes with isEqual=%t and the error %v", len(attachment), isEqual, err)
+	}
+}
+
+func FuzzDecodeGroup(f *testing.F) {
+	f.Add(GroupEntry{CoordinatorName: "gateway-1", RejoinTimeout: time.Minute}.encode(), []byte{})
+	f.Add(GroupEntry{CoordinatorName: "gateway-1", HasMembership: true}.encode(), []byte("\x01\x01r\x01\x01m\x00\x00\x00\x00\x01\x01\x01\x01r\x00\x00"))
+	f.Fuzz(func(t *testing.T, value, membership []byte) {
+		entry, err := decodeGroupEntry(service.StateEntry{Value: value})
+		if value, _ = logstate.Detach(value); err == nil && value != nil && string(entry.encode()) != string(value) {
+			t.Errorf("%x decodes to %+v, which has another encoding", value, entry)
+		}
+		attachment := getCompressor().EncodeAll(membership, nil)
+		if decoded, err := decodeMembership(attachment); err == nil && string(decoded.encode()) != string(attachment) {
+			t.Errorf("%x decodes to %+v, which has another encoding", membership, decoded)
 		}
 	})
 }

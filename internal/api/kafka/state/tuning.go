@@ -13,3 +13,11 @@ const (
 	// that many request IDs for the first batch of a run, which takes one round of concurrent calls.
 	defaultMaxRecordCount = 64
 )
+
+// Groups.
+const (
+	// MaxMembershipBytes bounds a Membership before compression. It is the memory that a coordinator has for all its groups.
+	MaxMembershipBytes = 32 << 20
+	// membershipWindowBytes reaches from one member's subscriptions to those of the previous one, with 1,000 of the longest topic names.
+	membershipWindowBytes = 2 << 20
+)
