@@ -24,7 +24,7 @@ func (twoFollowers) GetStatus() service.Status { return service.Status{HasQuorum
 func TestMetadataOmitsABrokerWhileItFollowsOtherVoters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isSilent, isCorrected atomic.Bool
-		c := connection{server: &server{Config: Config{Backend: service.Backend{Inspector: twoFollowers{}}}}}
+		c := connection{server: &server{Config: Config{Backend: service.Backend{Inspector: twoFollowers{}}, RoutesByAddress: true}}}
 		c.topology.inspector = twoFollowers{}
 		c.topology.inspectBroker = func(ctx context.Context, address string) (BrokerState, error) {
 			if isSilent.Load() {

@@ -15,6 +15,8 @@ const (
 	// quirkKeepsReadReplica means that a consumer keeps its preferred replica for 5 minutes, whatever happens to the leader.
 	// It restarts only if Metadata lists that replica, and the replica refuses connections.
 	quirkKeepsReadReplica
+	// quirkStaysWithReplica means that a consumer retries a preferred replica that it cannot reach, for 10 to 30 minutes. See consumer_tracker.go.
+	quirkStaysWithReplica
 	// quirkRetriesSameBroker means that the client repeats a Metadata on one broker until that closes the connection.
 	quirkRetriesSameBroker
 	// quirkTakesOnlyBrokers marks a Metadata from whose response the client takes only the brokers, and only if it has no error.
@@ -96,6 +98,9 @@ var quirkTable = []struct {
 	}},
 	{"sarama", quirkRetriesUnknownTopic, func(f *clientFingerprint) bool {
 		return f.softwareName == saramaSoftwareName
+	}},
+	{"franz-go and sarama", quirkStaysWithReplica, func(f *clientFingerprint) bool {
+		return f.softwareName == franzSoftwareName || f.softwareName == saramaSoftwareName
 	}},
 	{"segmentio/kafka-go", quirkMayBeKafkaGo, func(f *clientFingerprint) bool {
 		return f.isRequest(kmsg.Fetch, kafkaGoFetchVersion)

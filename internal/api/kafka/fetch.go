@@ -31,6 +31,7 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 		maxBytes: int(body.MaxBytes), leaderEpoch: getLeaderEpoch(c.Backend.HistoryGuard.FindClusterID()),
 		wait: min(time.Duration(max(body.MaxWaitMillis, 0))*time.Millisecond, service.MaxWait),
 	}
+	c.trackFetch(received, query.wait, false)
 	// servedResults has an element for each of query.streams.
 	var servedResults []*fetchResult
 	for _, topic := range body.Topics {
@@ -53,6 +54,7 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 			} else if opened := c.fetcher.openStream(selected, now); c.mayRedirectToFollower(received) && now.Sub(opened.redirectTime) >= redirectInterval {
 				opened.discardBatches()
 				opened.redirectTime, result.PreferredReadReplica, query.wait = now, FollowerNodeID, 0
+				c.trackFetch(received, 0, true)
 			} else {
 				isSequential := opened.seekTo(event.Offset(requested.FetchOffset), int(min(body.MaxBytes, requested.PartitionMaxBytes)))
 				opened.acceptsGap, query.hasSeek = received.quirks.acceptsEmptyBatch(requested), query.hasSeek || !isSequential

@@ -57,7 +57,10 @@ func newConfig(log *servicetest.Log) Config {
 		_, _, _ = backend.CreateTopic(context.Background(), service.Topic{Name: name, PartitionCount: 3}) // The registry is in memory.
 	}
 	store := kafkastate.Store{State: servicetest.NewState(100), GetFeatureLevel: servicetest.GetMaxFeatureLevel}
-	return Config{Name: "gateway-1", Role: service.RoleGateway, Backend: backend, Store: store, Logger: slog.New(slog.DiscardHandler)}
+	return Config{
+		Name: "gateway-1", Role: service.RoleGateway, Backend: backend, Store: store, Logger: slog.New(slog.DiscardHandler),
+		Consumers: NewConsumerTracker(service.RoleGateway),
+	}
 }
 
 func openListener(t testing.TB) net.Listener {

@@ -116,7 +116,8 @@ func TestMetadataOmitsGatewaysThatRefuseConnectionsBeforeGossipListsThemAsDead(t
 		}
 		var runningCount atomic.Int64
 		inspector := servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
-		c := connection{server: &server{Config: Config{Name: members[0].Name, Role: service.RoleGateway, Backend: service.Backend{Inspector: inspector}}}}
+		c := connection{server: &server{Config: newConfig(servicetest.NewLog())}}
+		c.Backend.Inspector = inspector
 		c.topology.inspector = inspector
 		c.topology.inspectBroker = func(_ context.Context, address string) (BrokerState, error) {
 			if index, _ := strconv.ParseInt(address, 10, 64); index >= runningCount.Load() {

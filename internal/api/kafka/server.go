@@ -34,6 +34,12 @@ type Config struct {
 	Losses *LossReport
 	// InspectBroker, unless nil, asks the member at a native address for its state.
 	InspectBroker func(ctx context.Context, address string) (BrokerState, error)
+	// Consumers is this member's tracker. CheckConsumer, unless nil, calls IsConsumerMissing on that of the member at a native address.
+	Consumers     *ConsumerTracker
+	CheckConsumer func(ctx context.Context, address string, key uint64) (isMissing bool, err error)
+	// RoutesByAddress also spreads clients with one client.id over the members. It is off by default, because members that see different
+	// addresses move a client at each refresh of its metadata. Turn it on if none do. See journal/kafka-routing.md.
+	RoutesByAddress bool
 }
 
 type server struct {
@@ -46,6 +52,8 @@ type server struct {
 	connectionCount   atomic.Uint32
 	topicList         *topicList
 	savedTimeSearches *lru.Cache[timeSearchKey, timeSearchProgress]
+	bypassVerdicts    *lru.Cache[routingKey, bypassVerdict]
+	sharedKeys        sharedKeyDetector
 	// acknowledgedEnds has, by producerRun.idPrefix, the endSequence of the last split batch that any connection has acknowledged.
 	acknowledgedEnds *lru.Cache[string, kafkastate.Sequence]
 	// comparisonMemory covers the reads of compareResends. It is apart from ClientMemory, which the batches that wait for those reads can fill.
@@ -55,6 +63,7 @@ type server struct {
 func newServer(config Config) *server {
 	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}, topicList: newTopicList(config.Backend.TopicRegistry)}
 	s.savedTimeSearches, _ = lru.New[timeSearchKey, timeSearchProgress](maxSavedTimeSearches) // The size is positive.
+	s.bypassVerdicts, _ = lru.New[routingKey, bypassVerdict](maxTrackedClients)
 	s.acknowledgedEnds, _ = lru.New[string, kafkastate.Sequence](maxAcknowledgedEnds)
 	s.comparisonMemory = &budget.Budget{Limit: config.Backend.Resources.ClientMemory.Limit / comparisonMemoryDivisor, Granularity: budget.UnreservedBytes, EvictionAge: overloadTimeout}
 	s.topology.inspectBroker = config.InspectBroker

@@ -87,14 +87,14 @@ func newTopology(members []service.Member) (built topology) {
 	if len(slowGateways) > len(built.gateways) {
 		built.gateways = append(built.gateways, slowGateways...)
 	}
-	built.coordinators = selectBrokers(built.gateways, "coordinators", coordinatorCount)
+	built.coordinators = selectBrokers(built.gateways, newRoutingKey("coordinators"), coordinatorCount)
 	return built
 }
 
 // selectGateways returns a client's gateways, its own first. The loss of the last follower changes
 // that one, because only a new leader moves franz-go from FollowerNodeID.
-func (t topology) selectGateways(routingKey string) []broker {
-	gateways := selectBrokers(t.gateways, routingKey, gatewaysPerClient)
+func (t topology) selectGateways(key routingKey) []broker {
+	gateways := selectBrokers(t.gateways, key, gatewaysPerClient)
 	if len(t.followers) == 0 {
 		slices.Reverse(gateways)
 	}
@@ -122,13 +122,8 @@ func (c *topologyCache) getTopology() topology {
 }
 
 func (c *topologyCache) listCoordinatorNames(groupName string) (names []string) {
-	for _, candidate := range selectBrokers(c.getTopology().coordinators, groupName, coordinatorCount) {
+	for _, candidate := range selectBrokers(c.getTopology().coordinators, newRoutingKey(groupName), coordinatorCount) {
 		names = append(names, candidate.name)
 	}
 	return names
-}
-
-// getRoutingKey is the same on all connections of a client, so that it gets the same brokers from every member.
-func (c *connection) getRoutingKey(received *request) string {
-	return c.clientHost + " " + received.clientID
 }

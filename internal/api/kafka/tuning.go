@@ -130,6 +130,18 @@ const (
 	// redirectInterval is how long a gateway itself serves a consumer that has returned from its follower. Its
 	// follower may be alive in gossip and still be lagging, or unreachable for that consumer.
 	redirectInterval = time.Minute
+	// maxReplicaPreference exceeds the 30 minutes after which franz-go returns from its follower by itself.
+	maxReplicaPreference = 35 * time.Minute
+	// followerArrivalTimeout is the time that a consumer has for its next Fetch at a follower.
+	followerArrivalTimeout = 4 * time.Second
+	// followerBypassDuration exceeds the 30 s that sarama waits for a silent follower before it loads metadata again.
+	followerBypassDuration = time.Minute
+	// bypassVerdictLifetime bounds the handshakes that the metadata requests of one routing key cause.
+	bypassVerdictLifetime = time.Second
+	// maxTrackedClients bounds each table of routing keys.
+	maxTrackedClients = 4096
+	// maxHostsPerKey is the number of hosts with one routing key from which a member warns.
+	maxHostsPerKey = 32
 )
 
 // Checks of the brokers that metadata names.

@@ -30,6 +30,8 @@ var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
 	clientproto.KindPing:           auth.ScopeAny,
 	clientproto.KindElections:      auth.ScopeAny,
 	clientproto.KindElectionEvents: auth.ScopeAny,
+	// authorizeRequest permits this one only to members.
+	clientproto.KindCheckKafkaConsumer: auth.ScopeAny,
 	// serveAttestation and serveClusterCommand authorize these. That can take seconds, during which pings need answers.
 	clientproto.KindAttest:         auth.ScopePublic,
 	clientproto.KindClusterCommand: auth.ScopePublic,
@@ -43,6 +45,8 @@ func (c *connection) authorizeRequest(request *clientproto.Request) error {
 		c.conn.Abort()
 	} else if err == nil && request.Kind == clientproto.KindAppend {
 		err = c.conn.Grant().AuthorizeAppend(&request.Append)
+	} else if grant := c.conn.Grant(); request.Kind == clientproto.KindCheckKafkaConsumer && grant != nil && grant != auth.MemberGrant {
+		err = problem.Errorf(problem.Forbidden, "only a member may send a request of kind %d", request.Kind)
 	}
 	return err
 }

@@ -105,6 +105,8 @@ func (c *connection) handleFrame(frame transport.Frame) {
 		c.sendDocument(request.ID, backend.ListElectionEvents())
 	case clientproto.KindDiscover:
 		c.sendDocument(request.ID, c.server.discovery.getSample(backend.Inspector))
+	case clientproto.KindCheckKafkaConsumer:
+		c.sendDocument(request.ID, backend.IsKafkaConsumerMissing != nil && backend.IsKafkaConsumerMissing(request.RoutingKey))
 	case clientproto.KindPing:
 		c.answerPing(request.ID)
 	}

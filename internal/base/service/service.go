@@ -34,6 +34,8 @@ type Backend struct {
 	ReadSupport *ReadSupport
 	// GetGatewayHealth is nil except on a gateway.
 	GetGatewayHealth func() GatewayHealth
+	// IsKafkaConsumerMissing answers another member that selects the brokers of a Kafka client. It does not block, and may be nil.
+	IsKafkaConsumerMissing func(routingKey uint64) bool
 	// HTTPConnections and KafkaConnections may be nil.
 	HTTPConnections, KafkaConnections *ConnectionCounter
 	// Authenticator is nil on a member without credentials.

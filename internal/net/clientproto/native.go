@@ -54,6 +54,9 @@ const (
 // KindClusterCommand, from wire version 4, is answered with KindDone.
 const KindClusterCommand transport.Kind = 32
 
+// KindCheckKafkaConsumer, from wire version 4, is sent only by members. It is answered with KindDocument: bool.
+const KindCheckKafkaConsumer transport.Kind = 40
+
 // IsTopicRequest reports whether kind is one of those.
 func IsTopicRequest(kind transport.Kind) bool {
 	return KindCreateTopic <= kind && kind <= KindListTopics

@@ -47,7 +47,7 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 	case KindDocument:
 		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover ||
 			requestKind >= KindTicket && requestKind <= KindWriteCursor || IsTopicRequest(requestKind) ||
-			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer
+			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer || requestKind == KindCheckKafkaConsumer
 	case KindDone:
 		return requestKind == KindAttest || requestKind == KindClusterCommand || requestKind == KindPing
 	}

@@ -25,6 +25,7 @@ import (
 //	KindFind    request ID bytes | [expected offset plus 1, uvarint]
 //	KindAttest  attestation bytes
 //	KindClusterCommand  service.ClusterCommand, JSON bytes
+//	KindCheckKafkaConsumer  routing key u64
 //	KindTransfer  successor bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
 //	KindWriteCursor  see encodeCursorWrite
@@ -54,6 +55,8 @@ type Request struct {
 	// Topic is set for KindCreateTopic, and with only Name for KindGetTopic.
 	Topic     *service.Topic
 	Successor string
+	// RoutingKey is the subject of KindCheckKafkaConsumer.
+	RoutingKey uint64
 	// ClusterCommand is set for KindClusterCommand.
 	ClusterCommand *service.ClusterCommand
 }
@@ -85,6 +88,8 @@ func (r *Request) Encode(buffer []byte) []byte {
 		if r.ExpectedOffset != nil {
 			encoder.PutUvarint(uint64(*r.ExpectedOffset) + 1)
 		}
+	case KindCheckKafkaConsumer:
+		encoder.PutUint64(r.RoutingKey)
 	case KindTransfer:
 		encoder.PutString(r.Successor)
 	case KindClusterCommand:
@@ -124,6 +129,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	case KindFind:
 		request.RequestID, request.ExpectedOffset = decoder.ReadString(), decodeExpectedOffset(decoder)
 		err = event.ValidateRequestID("request ID", request.RequestID)
+	case KindCheckKafkaConsumer:
+		request.RoutingKey = decoder.ReadUint64()
 	case KindTransfer:
 		request.Successor = decoder.ReadString()
 	case KindClusterCommand:

@@ -53,17 +53,21 @@ func (h *Host) fetchDocument(ctx context.Context, address string, kind transport
 }
 
 func dialAndFetchDocument(ctx context.Context, dialer transport.Dialer, address string, kind transport.Kind, document any) (peerHandshake, error) {
+	return dialAndSendRequest(ctx, dialer, address, clientproto.Request{Kind: kind}, document)
+}
+
+func dialAndSendRequest(ctx context.Context, dialer transport.Dialer, address string, request clientproto.Request, document any) (peerHandshake, error) {
 	conn, err := dialer.Dial(ctx, address, transport.ChannelClient)
 	if err != nil {
 		return peerHandshake{}, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	return peerHandshake{Hello: conn.Peer(), version: conn.Version()}, requestDocument(conn, kind, document)
+	return peerHandshake{Hello: conn.Peer(), version: conn.Version()}, requestDocument(conn, request, document)
 }
 
-func requestDocument(conn *transport.Conn, kind transport.Kind, document any) error {
-	request := clientproto.Request{Kind: kind, ID: 1}
+func requestDocument(conn *transport.Conn, request clientproto.Request, document any) error {
+	request.ID = 1
 	if err := conn.Send(request.Kind, request.Encode(nil)); err != nil {
 		return err
 	}

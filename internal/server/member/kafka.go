@@ -16,6 +16,8 @@ func (c Config) validateKafka() error {
 	switch {
 	case c.KafkaListenAddress == "" && c.KafkaAdvertiseAddress != "":
 		return errors.New("--kafka-advertise needs --kafka-listen")
+	case c.KafkaListenAddress == "" && c.KafkaRoutesByAddress:
+		return errors.New("--kafka-route-by-address needs --kafka-listen")
 	case c.KafkaListenAddress == "":
 		return nil
 	case c.Role == service.RoleVoter:
@@ -49,14 +51,20 @@ func (s *sockets) getKafkaAddress(config Config) string {
 	return cmp.Or(config.KafkaAdvertiseAddress, getClientAddress(s.kafka, config.AdvertiseAddress))
 }
 
-func (h *Host) serveKafka(ctx context.Context, backend service.Backend) {
+func (h *Host) serveKafka(ctx context.Context, backend service.Backend, consumers *kafkaapi.ConsumerTracker) {
 	if h.sockets.kafka != nil {
 		kafkaapi.Serve(ctx, h.wrapListener(h.sockets.kafka), kafkaapi.Config{
 			Name: h.Config.Name, Role: h.Config.Role, Backend: backend, Logger: h.Config.Logger, Registry: h.Metrics,
 			Store: kafkastate.Store{State: h.State, GetFeatureLevel: h.Identity.FeatureLevel}, InspectBroker: h.inspectBroker,
 			Losses: &h.kafkaLosses,
+			Consumers: consumers, CheckConsumer: h.checkKafkaConsumer, RoutesByAddress: h.Config.KafkaRoutesByAddress,
 		})
 	}
+}
+
+func (h *Host) checkKafkaConsumer(ctx context.Context, address string, key uint64) (isMissing bool, err error) {
+	_, err = dialAndSendRequest(ctx, h.Dialer, address, clientproto.Request{Kind: clientproto.KindCheckKafkaConsumer, RoutingKey: key}, &isMissing)
+	return isMissing, err
 }
 
 func (h *Host) inspectBroker(ctx context.Context, address string) (kafkaapi.BrokerState, error) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	httpapi "github.com/quorlog/quorlog/internal/api/http"
+	kafkaapi "github.com/quorlog/quorlog/internal/api/kafka"
 	nativeapi "github.com/quorlog/quorlog/internal/api/native"
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -58,7 +59,8 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	if h.Identity.Authenticator != nil {
 		role.Reader = service.AuthorizedReader{Reader: role.Reader}
 	}
-	backend := h.newBackend(role)
+	backend, kafkaConsumers := h.newBackend(role), kafkaapi.NewConsumerTracker(h.Config.Role)
+	backend.IsKafkaConsumerMissing = kafkaConsumers.IsConsumerMissing
 	h.Metrics.RegisterStatus(backend.Inspector)
 	h.Metrics.InstrumentReads(backend.ReadSupport, backend.Resources.ClientMemory)
 	h.Metrics.RegisterConnectionLimit(budget.ClientDescriptors)
@@ -88,7 +90,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 		return httpapi.Serve(serving, h.wrapListener(h.sockets.http), backend, h.Metrics.NewHandler(), h.Config.Logger)
 	})
 	apis.Go(func() error {
-		h.serveKafka(serving, backend)
+		h.serveKafka(serving, backend, kafkaConsumers)
 		return nil
 	})
 	<-serving.Done()

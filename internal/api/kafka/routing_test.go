@@ -1,0 +1,98 @@
+package kafkaapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/api/metrics"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
+)
+
+// newRoutingMembers returns a connection to each member of a cluster, by name.
+func newRoutingMembers(configure func(*Config)) map[string]*connection {
+	members, connections := append(listMembers(service.RoleGateway, 8), listMembers(service.RoleFollower, 3)...), map[string]*connection{}
+	for index := range members {
+		members[index].Address = members[index].Name
+	}
+	for index, member := range members {
+		config := newConfig(servicetest.NewLog())
+		config.Name, config.Role, config.Registry, config.Consumers = member.Name, member.Role, metrics.NewRegistry(), NewConsumerTracker(member.Role)
+		config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
+		config.CheckConsumer = func(_ context.Context, address string, key uint64) (bool, error) {
+			return connections[address].Consumers.IsConsumerMissing(key), nil
+		}
+		configure(&config)
+		connections[member.Name] = &connection{server: newServer(config), clientHost: fmt.Sprint("10.0.0.", index)}
+	}
+	return connections
+}
+
+// listDistinctBrokers returns the distinct answers of the members.
+func listDistinctBrokers(connections map[string]*connection, received *request) (answers []string) {
+	for _, current := range connections {
+		response, _ := current.describeBrokers(received)
+		answers = append(answers, fmt.Sprint(response.Brokers))
+	}
+	return sortDistinct(answers)
+}
+
+func TestMembersThatSeeDifferentAddressesAgreeUnlessTheyRouteByAddress(t *testing.T) {
+	for name, configure := range map[string]func(*Config){
+		"default": func(*Config) {},
+		"flag":    func(config *Config) { config.RoutesByAddress = true },
+		"level 3": func(config *Config) {
+			config.Store.GetFeatureLevel = func() wire.FeatureLevel { return wire.FeatureLevel3 }
+		},
+	} {
+		if answers := listDistinctBrokers(newRoutingMembers(configure), &request{clientID: "rdkafka"}); (len(answers) == 1) != (name == "default") {
+			t.Errorf("%s: the members have %d distinct answers", name, len(answers))
+		}
+	}
+}
+
+func TestKeyOfManyHostsIsReportedOnce(t *testing.T) {
+	var detector sharedKeyDetector
+	for index := range 4 * maxHostsPerKey {
+		if isReported := detector.addHost(1, fmt.Sprint(index/2)); isReported != (index == 2*(maxHostsPerKey-1)) {
+			t.Errorf("request %d has isReported=%t", index, isReported)
+		}
+	}
+}
+
+func TestAllMembersBypassTheFollowerOfAConsumerThatDoesNotArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connections, received := newRoutingMembers(func(*Config) {}), &request{clientID: "billing", quirks: quirkStaysWithReplica}
+		brokers := connections["gateway-1"].selectClientBrokers(received)
+		followerIndex := slices.IndexFunc(brokers, func(listed broker) bool { return listed.NodeID == FollowerNodeID })
+		gateway, follower := connections[brokers[0].name], connections[brokers[followerIndex].name]
+		expectReplicaAfter := func(delay time.Duration, expected *connection) {
+			t.Helper()
+			time.Sleep(delay)
+			response, _ := gateway.describeBrokers(received)
+			if answers := listDistinctBrokers(connections, received); len(answers) != 1 || response.Brokers[followerIndex].Host != expected.Name {
+				t.Fatalf("the members answer %v, expected the address of %s for node %d", answers, expected.Name, FollowerNodeID)
+			}
+		}
+		// A producer is never redirected.
+		expectReplicaAfter(0, follower)
+		expectReplicaAfter(followerArrivalTimeout, follower)
+		gateway.trackFetch(received, 0, true)
+		expectReplicaAfter(followerArrivalTimeout, follower)
+		expectReplicaAfter(followerArrivalTimeout, gateway)
+		// The consumer tries its follower again, and arrives.
+		expectReplicaAfter(followerBypassDuration+time.Second, follower)
+		for range 3 {
+			follower.trackFetch(received, time.Minute, false)
+			expectReplicaAfter(time.Minute, follower)
+		}
+		// The port is blocked while it fetches there.
+		expectReplicaAfter(followerArrivalTimeout, follower)
+		expectReplicaAfter(followerArrivalTimeout, gateway)
+	})
+}
