@@ -72,25 +72,35 @@ func (c *connection) trackFetch(received *request, wait time.Duration, isRedirec
 	}
 }
 
-// bypassUnreachableFollower changes the result of selectClientBrokers.
-func (c *connection) bypassUnreachableFollower(received *request, brokers []broker) {
-	index := slices.IndexFunc(brokers, func(listed broker) bool { return listed.NodeID == FollowerNodeID })
-	if index < 1 || !received.quirks.has(quirkStaysWithReplica) || c.Store.GetFeatureLevel() < wire.FeatureLevel4 {
-		return
+// bypassUnreachableFollower takes the result of selectClientBrokers, which it may change.
+func (c *connection) bypassUnreachableFollower(received *request, brokers []broker) []broker {
+	if len(brokers) == 0 || !received.quirks.has(quirkStaysWithReplica) {
+		return brokers
 	}
-	key, gateway, follower := c.getRoutingKey(received), brokers[0], &brokers[index]
+	replica := brokers[0]
+	replica.NodeID = FollowerNodeID
+	switch index := slices.IndexFunc(brokers, func(listed broker) bool { return listed.NodeID == FollowerNodeID }); {
+	case index < 0 && len(c.topology.getTopology().unreachableFollowers) > 0:
+		// A gateway may redirect the client after another member has told it of the last follower's failure.
+		return append(brokers, replica)
+	case index > 0 && c.Store.GetFeatureLevel() >= wire.FeatureLevel4 && c.isFollowerBypassed(received, brokers[0], brokers[index]):
+		brokers[index] = replica
+	}
+	return brokers
+}
+
+func (c *connection) isFollowerBypassed(received *request, gateway, follower broker) bool {
+	key := c.getRoutingKey(received)
 	verdict, _ := c.bypassVerdicts.Get(key)
 	if time.Since(verdict.checkTime) > bypassVerdictLifetime {
 		wasBypassed := verdict.isBypassed
-		verdict = bypassVerdict{time.Now(), c.isConsumerMissing(gateway, key) && c.isConsumerMissing(*follower, key)}
+		verdict = bypassVerdict{time.Now(), c.isConsumerMissing(gateway, key) && c.isConsumerMissing(follower, key)}
 		if c.bypassVerdicts.Add(key, verdict); verdict.isBypassed && !wasBypassed {
 			c.Logger.Info("a Kafka consumer does not fetch from its follower, so its gateway serves it; check that it can reach that address",
 				"client", c.clientHost, "client_id", received.clientID, "follower", follower.name, "host", follower.Host, "port", follower.Port)
 		}
 	}
-	if verdict.isBypassed {
-		follower.Host, follower.Port = gateway.Host, gateway.Port
-	}
+	return verdict.isBypassed
 }
 
 type bypassVerdict struct {

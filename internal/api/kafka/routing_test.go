@@ -96,3 +96,18 @@ func TestAllMembersBypassTheFollowerOfAConsumerThatDoesNotArrive(t *testing.T) {
 		expectReplicaAfter(followerArrivalTimeout, gateway)
 	})
 }
+
+func TestGatewayStandsInForTheLastFollowerAfterItsFailure(t *testing.T) {
+	members := append(listMembers(service.RoleGateway, 2), listMembers(service.RoleFollower, 1)...)
+	members[2].State = service.Dead
+	gateway := newRoutingMembers(func(config *Config) {
+		config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
+	})["gateway-1"]
+	for quirks, expectedCount := range map[quirkSet]int{0: 2, quirkStaysWithReplica: 3} {
+		response, _ := gateway.describeBrokers(&request{quirks: quirks})
+		last := response.Brokers[len(response.Brokers)-1]
+		if len(response.Brokers) != expectedCount || quirks != 0 && (last.NodeID != FollowerNodeID || last.Host != response.Brokers[0].Host) {
+			t.Errorf("with the quirks %b the brokers are %+v, expected %d", quirks, response.Brokers, expectedCount)
+		}
+	}
+}
