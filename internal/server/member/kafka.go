@@ -56,7 +56,7 @@ func (h *Host) serveKafka(ctx context.Context, backend service.Backend, consumer
 		kafkaapi.Serve(ctx, h.wrapListener(h.sockets.kafka), kafkaapi.Config{
 			Name: h.Config.Name, Role: h.Config.Role, Backend: backend, Logger: h.Config.Logger, Registry: h.Metrics,
 			Store: kafkastate.Store{State: h.State, GetFeatureLevel: h.Identity.FeatureLevel}, InspectBroker: h.inspectBroker,
-			Losses: &h.kafkaLosses,
+			Losses:    &h.kafkaLosses,
 			Consumers: consumers, CheckConsumer: h.checkKafkaConsumer, RoutesByAddress: h.Config.KafkaRoutesByAddress,
 		})
 	}
