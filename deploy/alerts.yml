@@ -76,10 +76,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is over 5 minutes behind the log."
       - alert: QuorlogCursorBehind
-        # A Kafka group counts by its highest cursor, because that of an idle partition does not move.
+        # A Kafka group counts by its highest cursor, because that of an idle partition does not move. One that has read everything has no lag.
         expr: >
           label_replace(max by (group) (label_replace(quorlog_cursor_next_offset, "group", "$1", "cursor", "(.+?)(@[^@:]+:[0-9]+)?")), "cursor", "$1", "group", "(.+)")
           < scalar(max(quorlog_end_offset offset 15m))
+          unless on (group) max by (group) (label_replace(quorlog_cursor_lag_events, "group", "$1", "cursor", "(.+?)(@[^@:]+:[0-9]+)?")) == 0
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -8,7 +8,7 @@ The log must stay one order, and the commit path must not slow down.
 ## Offsets and the end of a partition
 
 Dense offsets for each partition would need a counter in the sequencer and an index from each partition's offsets to the log's, through the archive.
-Clients already accept gaps, so a partition has the log's offsets. The hard part is its end offset. Only the last option was built.
+Clients already accept gaps, so a partition has the log's offsets. The hard part is its end offset. Only the last option was built. [Counts in the replicated state](partition-counts.md) have since replaced it for new records.
 
 | End offset | Verdict |
 |---|---|

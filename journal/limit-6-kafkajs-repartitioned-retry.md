@@ -1,6 +1,6 @@
 # kafkajs stores a keyless record twice, and one partition then fails
 
-**Found by** an independent model tester. After one lost response, an awaited `send` without a key was stored twice, and every later `send` to one partition failed. **This bug is open.**
+**Found by** an independent model tester. After one lost response, an awaited `send` without a key was stored twice, and every later `send` to one partition failed. **This is a limit**, which [a token can enforce](kafka-honour-or-refuse.md#kafkajs).
 
 **Cause.** kafkajs takes the first partition's sequence back and sends the retry to the next partition. It then reuses that sequence for other records, and never takes a new epoch.
 
@@ -19,4 +19,4 @@ Only the timestamps and the random P differ, and kafkajs stamps each attempt ane
 **What helps.** With `quorlog-request-id` on each record, 480 keyless sends of up to 300 records, awaited and overlapping, had no duplicate and no sequence error through 43 lost responses.
 Awaited sends with keys had no duplicate through 33, but sequence errors followed the one `send` that gave up. The documentation no longer says that awaiting is enough.
 
-**Test.** The case `kafkajs_awaited_send_is_stored_twice`, which is expected to fail.
+**Test.** The case `kafkajs_awaited_send_is_stored_twice`.

@@ -40,8 +40,10 @@ func newCursorPruneCommand() *cobra.Command {
 			for _, cursor := range cursors {
 				highestVersion = max(highestVersion, cursor.Version)
 				// On an idle log, the cursors of running readers are at every recent time.
-				if cursor.HasConsumers || cursor.NextOffset > position || cursor.Lag == 0 && arguments[0] != "end" {
-					isActiveGroup[kafkastate.ParseCursorName(cursor.Name).Group] = true
+				parsed := kafkastate.ParseCursorName(cursor.Name)
+				isAtLogEnd := cursor.Lag == 0 && parsed.Topic == event.WholeLogTopic // omitCaughtUpGroups covers the partitions.
+				if cursor.HasConsumers || cursor.NextOffset > position || isAtLogEnd && arguments[0] != "end" {
+					isActiveGroup[parsed.Group] = true
 				}
 			}
 			cursors = slices.DeleteFunc(cursors, func(cursor client.CursorStatus) bool {

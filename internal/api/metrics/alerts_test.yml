@@ -9,6 +9,9 @@ tests:
       - {series: 'quorlog_cursor_next_offset{instance="a", cursor="analytics"}', values: 0+990x30}
       - {series: 'quorlog_cursor_next_offset{instance="a", cursor="reports@scans:0"}', values: 0+990x30}
       - {series: 'quorlog_cursor_next_offset{instance="a", cursor="reports@scans:1"}', values: 500x30}
+      - {series: 'quorlog_cursor_next_offset{instance="a", cursor="audit@refunds:0"}', values: 500x30}
+      - {series: 'quorlog_cursor_lag_events{instance="a", cursor="audit@refunds:0"}', values: 0x30}
+      - {series: 'quorlog_cursor_lag_events{instance="a", cursor="billing"}', values: 0+1000x30}
     alert_rule_test:
       - {eval_time: 30m, alertname: QuorlogNoLeader}
       - eval_time: 33m

@@ -53,7 +53,7 @@ func TestSummaryThatExceedsTheBatchLimitIsOmitted(t *testing.T) {
 	}
 }
 
-// Each batch has 512 events of 256 bytes in two topics of 12 partitions.
+// Only the directory is encoded. Each batch has 512 events of 256 bytes in two topics of 12 partitions.
 func BenchmarkPartitionSummary(b *testing.B) {
 	for _, workload := range []string{"keyed", "kafka"} {
 		var appends []Append
@@ -70,18 +70,17 @@ func BenchmarkPartitionSummary(b *testing.B) {
 				appends, events = append(appends, newValidAppend(b, fmt.Sprintf("%036d", i), events...)), nil
 			}
 		}
-		for _, codec := range []Codec{CodecNone, CodecZstd} {
-			for _, findCount := range []func(string) int{nil, func(string) int { return 12 }} {
-				b.Run(fmt.Sprintf("%s/codec=%v/summary=%t", workload, codec, findCount != nil), func(b *testing.B) {
-					draft := UnencodedBatch{Appends: appends, FindPartitionCount: findCount}
-					var batch DetachedBatch
-					for b.Loop() {
-						batch = draft.Encode(codec)
-					}
-					b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/512, "ns/event")
-					b.ReportMetric(float64(len(batch)), "bytes/batch")
-				})
-			}
+		for _, findCount := range []func(string) int{nil, func(string) int { return 12 }} {
+			b.Run(fmt.Sprintf("%s/summary=%t", workload, findCount != nil), func(b *testing.B) {
+				draft := UnencodedBatch{Appends: appends, FindPartitionCount: findCount}
+				var encoder directoryEncoder
+				var directory []byte
+				for b.Loop() {
+					directory = encoder.appendDirectory(directory[:0], &draft, 0, 0)
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/512, "ns/event")
+				b.ReportMetric(float64(len(directory)), "bytes/directory")
+			})
 		}
 	}
 }

@@ -21,7 +21,7 @@ type Cursor struct {
 	KafkaMetadata string `json:"-"`
 }
 
-// CursorStatus is a Cursor with the number of events from it to the end of the log.
+// CursorStatus is a Cursor with the number of events from it to the end of the log, or to that of its Kafka partition.
 type CursorStatus struct {
 	Cursor
 	Lag uint64 `json:"lag"`

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -62,6 +63,7 @@ func (r *statusReporter) getStatus() service.Status {
 func (r *statusReporter) addCursorStatus(status *service.Status) {
 	state := r.consensus.state
 	status.Cursors = cursor.SelectForStatus(cursor.DescribeEntries(state.List(logstate.CursorPrefix)))
+	_ = cursor.LimitPartitionLags(context.Background(), status.Cursors, state) // The replica never fails.
 	status.Warnings = slices.Concat(status.Warnings, state.ListCursorWarnings())
 }
 

@@ -102,3 +102,15 @@ func (r *Replica) FindPartitionCount(topic string) int {
 	r.partitionCounts.Store(strings.Clone(topic), ends.partitionCount)
 	return ends.partitionCount
 }
+
+// FindPartitionEnds is service.PartitionEndFinder for this voter's own copy, which may be stale. It never fails.
+func (r *Replica) FindPartitionEnds(_ context.Context, topics []string) (results []service.TopicEnds, _ error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, name := range topics {
+		ends := r.machine.GetTopicEnds(name)
+		ends.Partitions = slices.Clone(ends.Partitions)
+		results = append(results, ends)
+	}
+	return results, nil
+}

@@ -7,7 +7,7 @@ import json
 import os
 
 from harness import IS_CONTROL, expect, require, run_case, run_required
-from lib_kafka import append_lines, create_cluster, create_topic
+from lib_kafka import append_lines, create_cluster, create_topic, run_cli
 
 PYTHON = os.environ.get("CONFLUENT_PYTHON") or "python3"
 OTHER_EVENT_COUNT = 0 if IS_CONTROL else 140_000
@@ -47,6 +47,9 @@ def check_lag_stays_zero():
     summary = (f"after {OTHER_EVENT_COUNT} events of another topic, a group that has read every record has a lag of {latest_offset - committed_offset} "
                f"(committed offset {committed_offset}, latest offset {latest_offset})")
     expect(committed_offset == latest_offset, summary)
+    listed = json.loads(run_cli(cluster, "cursors", "list", "--json"))
+    lags = [cursor["lag"] for cursor in [*listed["cursors"], *cluster.find_leader().get_status()["cursors"]]]
+    expect(lags == [0, 0], f"`quorlog cursors` and the leader's status show the lags {lags}, expected 0")
     return summary
 
 

@@ -5,25 +5,18 @@ Expected: no latest offset ever falls or hides a record. From level 4, each stan
 The previous release's client, which decodes stored batches and checks their checksums, reads every event."""
 import json
 import signal
-import struct
 
 from harness import QUORLOG, are_ready, create_archive_flags, expect, require, run_case, run_required, stop_members, wait_until
-from lib_guards import KafkaConnection, encode_kafka_array, encode_kafka_string
 from lib_kafka import append_lines, create_cluster, create_topic, run_cli
+from lib_latest_offsets import fetch_latest_offsets
 
 PREVIOUS_RELEASE = "781a785"
 PREVIOUS_EXECUTABLE = f"bin/quorlog-{PREVIOUS_RELEASE}"
-LIST_OFFSETS_KEY, LATEST_TIMESTAMP, PARTITION_COUNT = 2, -1, 3
+PARTITION_COUNT = 3
 
 
-def fetch_latest_offsets(gateway):
-    def send_request():
-        partitions = encode_kafka_array([struct.pack(">iq", index, LATEST_TIMESTAMP) for index in range(PARTITION_COUNT)])
-        request = struct.pack(">i", -1) + encode_kafka_array([encode_kafka_string("payments") + partitions])
-        response = KafkaConnection(gateway).send_request(LIST_OFFSETS_KEY, 1, request)
-        results = list(struct.iter_unpack(">ihqq", response[-22 * PARTITION_COUNT:]))
-        return all(error_code == 0 for _, error_code, _, _ in results) and [offset for *_, offset in results]
-    return wait_until(send_request, "a ListOffsets without an error")
+def wait_for_latest_offsets(gateway):
+    return wait_until(lambda: fetch_latest_offsets(gateway, "payments", PARTITION_COUNT), "a ListOffsets without an error")
 
 
 def produce_record(cluster, index):
@@ -35,14 +28,14 @@ def produce_record(cluster, index):
 def upgrade_members(cluster):
     """Return the latest offsets at feature level 4."""
     gateway = cluster.gateways[0]
-    latest = fetch_latest_offsets(gateway)
+    latest = wait_for_latest_offsets(gateway)
     # The gateway is first, so that it also meets a leader of the previous release.
     for member in [gateway, *cluster.voters]:
         stop_members([member], signal.SIGTERM)
         member.executable = QUORLOG
         member.start_process()
         wait_until(lambda: are_ready(cluster.members), f"the upgrade of {member.name}")
-        record_end, previous, latest = produce_record(cluster, 1), latest, fetch_latest_offsets(gateway)
+        record_end, previous, latest = produce_record(cluster, 1), latest, wait_for_latest_offsets(gateway)
         expect(latest == [previous[0], record_end, previous[2]], f"after the upgrade of {member.name}, {previous} became {latest}; a record ends at {record_end}")
     wait_until(lambda: all(member.get_status().get("feature_level", 0) >= 4 for member in cluster.members), "feature level 4", 60)
     return latest
@@ -60,7 +53,7 @@ def check_latest_offsets():
     expected = upgrade_members(cluster)
 
     def expect_latest_offsets(context):
-        latest = fetch_latest_offsets(gateway)
+        latest = wait_for_latest_offsets(gateway)
         expect(latest == expected, f"{context}, the latest offsets are {latest}, expected {expected}")
 
     expected[2] = produce_record(cluster, 2)
