@@ -59,7 +59,10 @@ func TestPartitionEndsAgreeWithTheDecodedEvents(t *testing.T) {
 		var records []event.Record
 		commitAppends := func(r *rapid.T, findCount func(string) int, isCounted bool) {
 			batch := m.commitDraft(event.UnencodedBatch{Appends: drawAppends(r, names), FindPartitionCount: findCount})
-			for record := range batch.Records(0, batch.EndOffset()) {
+			for record, err := range batch.Records(0, batch.EndOffset()) {
+				if err != nil {
+					r.Fatal(err)
+				}
 				if records = append(records, record); !isCounted {
 					countedFrom[record.Topic] = batch.EndOffset()
 				}
