@@ -20,7 +20,7 @@ type largeCursorList struct {
 }
 
 func (l largeCursorList) ListCursors(ctx context.Context, _ string) ([]service.CursorStatus, error) {
-	if service.IsSmallList(ctx) {
+	if service.GetListLimit(ctx) > 0 {
 		return nil, service.ErrLargeList
 	}
 	l.listContexts.Store(ctx, true)
@@ -36,7 +36,7 @@ type slotCountingState struct {
 }
 
 func (s slotCountingState) countUsedSlots() [2]int {
-	return [2]int{len(s.resources.SmallListSlots), len(s.resources.ListSlots)}
+	return [2]int{s.resources.SmallListMemory.CountLists(budget.SmallList), s.resources.ListMemory.CountLists(budget.LargeList)}
 }
 
 func (s slotCountingState) ListState(ctx context.Context, prefix string) ([]service.StateEntry, error) {

@@ -24,12 +24,11 @@ type Resources struct {
 	KafkaReadAheadMemory *Budget
 	// LineDecoders decode large JSON lines, and KafkaDecoders record batches.
 	LineDecoders, KafkaDecoders DecoderSlots
-	// ListSlots bound the lists, and StatusSlots the statuses with cursors, that are being built and are not
-	// yet charged to ClientMemory. They are separate because a list may wait for the leader.
-	ListSlots, StatusSlots DecoderSlots
-	// SmallListSlots bound the first attempt of all lists. Only one above SmallListBytes then takes one of ListSlots.
-	SmallListSlots DecoderSlots
-	// WaitingLists merges equal requests while they wait for one of ListSlots.
+	// SmallListMemory is for the first attempt of all lists, and ListMemory for the later ones, which so delay no small list.
+	SmallListMemory, ListMemory *ListMemory
+	// StatusSlots bound the statuses with cursors that are being built. They are apart from the lists, which may wait for the leader.
+	StatusSlots DecoderSlots
+	// WaitingLists merges equal requests while they wait for ListMemory.
 	WaitingLists singleflight.Group
 	// CPURefusalCount counts the appends that were refused because they had waited too long for the CPU.
 	CPURefusalCount atomic.Uint64
@@ -43,8 +42,8 @@ func NewResources(limits Limits) *Resources {
 		KafkaReadAheadMemory: &Budget{Limit: cmp.Or(limits.KafkaReadAheadBytes, DefaultKafkaReadAheadBytes), Granularity: 1, EvictionAge: kafkaReadAheadEvictionAge},
 		LineDecoders:         make(DecoderSlots, decoderCount),
 		KafkaDecoders:        make(DecoderSlots, decoderCount),
-		ListSlots:            make(DecoderSlots, max(cmp.Or(limits.ClientBytes, DefaultClientBytes)/clientBytesPerListSlot, 1)),
-		SmallListSlots:       make(DecoderSlots, max(cmp.Or(limits.ClientBytes, DefaultClientBytes)/clientBytesPerSmallListSlot, 1)),
+		SmallListMemory:      newListMemory(cmp.Or(limits.ClientBytes, DefaultClientBytes), SmallList),
+		ListMemory:           newListMemory(cmp.Or(limits.ClientBytes, DefaultClientBytes), LargeList),
 		StatusSlots:          make(DecoderSlots, statusSlotCount),
 	}
 }

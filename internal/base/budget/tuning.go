@@ -16,12 +16,8 @@ const (
 	clientEvictionAge = time.Second
 	// kafkaReadAheadEvictionAge is long, because a consumer without this memory is only slower.
 	kafkaReadAheadEvictionAge = 30 * time.Second
-	// clientBytesPerListSlot is about what a list of all cursors takes while it is built.
-	clientBytesPerListSlot = 16 << 20
-	// SmallListBytes bounds the keys and values of a list that needs none of Resources.ListSlots.
+	// SmallListBytes bounds the keys and values of a list of the class SmallList.
 	SmallListBytes = 32 << 10
-	// clientBytesPerSmallListSlot is several times what such a list takes while it is built.
-	clientBytesPerSmallListSlot = 512 << 10
 	// statusSlotCount is low, because listing a voter's cursors locks its replicated state.
 	statusSlotCount = 2
 	// Retained blocks take at most 1/retainedShareDivisor of a Budget's limit.

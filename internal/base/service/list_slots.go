@@ -14,26 +14,35 @@ import (
 
 var errListSlotTimeout = problem.Errorf(problem.Overloaded, "this member built lists for other requests until the timeout; retry later or through another member")
 
-// ErrLargeList makes RunList repeat its call with one of Resources.ListSlots.
-var ErrLargeList = errors.New("the list may exceed budget.SmallListBytes")
+// ErrLargeList makes RunList repeat its call with the next budget.ListClass.
+var ErrLargeList = errors.New("the list may exceed the limit of its class")
 
-type smallListKey struct{}
+type listLimitKey struct{}
 
-// IsSmallList reports whether a list of over budget.SmallListBytes must fail with ErrLargeList.
-func IsSmallList(ctx context.Context) bool { return ctx.Value(smallListKey{}) != nil }
+// GetListLimit returns the size of the keys and values above which a list must fail with ErrLargeList, or 0.
+func GetListLimit(ctx context.Context) int {
+	limit, _ := ctx.Value(listLimitKey{}).(int)
+	return limit
+}
 
-// RunList calls buildList, which lists the leader's state, in one of Resources.SmallListSlots, and after ErrLargeList in one
-// of Resources.ListSlots. Callers with the same key and cursor prefix in their tokens may share that second call and its
-// result, which none may change. That call may outlast RunList.
+// RunList calls buildList, which lists the leader's state, with the memory of each budget.ListClass in turn, until it does not
+// return ErrLargeList. Callers with the same key and cursor prefix in their tokens may share each call after the first and its
+// result, which none may change. Such a call may outlast RunList.
 func (b *Backend) RunList(ctx context.Context, key string, buildList func(context.Context) (any, error)) (any, error) {
-	list, err := runInListSlot(context.WithValue(ctx, smallListKey{}, true), b.Resources.SmallListSlots, buildList)
-	if !errors.Is(err, ErrLargeList) {
-		return list, err
+	list, err := runInListClass(ctx, b.Resources.SmallListMemory, budget.SmallList, buildList)
+	for _, class := range [...]budget.ListClass{budget.MediumList, budget.LargeList} {
+		if errors.Is(err, ErrLargeList) {
+			list, err = b.runSharedList(ctx, key, class, buildList)
+		}
 	}
+	return list, err
+}
+
+func (b *Backend) runSharedList(ctx context.Context, key string, class budget.ListClass, buildList func(context.Context) (any, error)) (any, error) {
 	waitingLists := &b.Resources.WaitingLists
-	key = fmt.Sprintf("%q %s", auth.GetGrant(ctx).GetCursorPrefix(), key)
+	key = fmt.Sprintf("%d %q %s", class.MaxListBytes, auth.GetGrant(ctx).GetCursorPrefix(), key)
 	results := waitingLists.DoChan(key, func() (any, error) {
-		return runInListSlot(context.WithoutCancel(ctx), b.Resources.ListSlots, func(ctx context.Context) (any, error) {
+		return runInListClass(context.WithoutCancel(ctx), b.Resources.ListMemory, class, func(ctx context.Context) (any, error) {
 			// A later caller needs a list that was read after it began.
 			waitingLists.Forget(key)
 			ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
@@ -49,16 +58,16 @@ func (b *Backend) RunList(ctx context.Context, key string, buildList func(contex
 	}
 }
 
-func runInListSlot(ctx context.Context, slots budget.DecoderSlots, buildList func(context.Context) (any, error)) (any, error) {
+func runInListClass(ctx context.Context, memory *budget.ListMemory, class budget.ListClass, buildList func(context.Context) (any, error)) (any, error) {
 	waitCtx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
 	startTime := time.Now()
-	if !slots.AcquireWithContext(waitCtx) {
+	if !memory.Acquire(waitCtx, class) {
 		return nil, errListSlotTimeout
 	}
-	defer slots.Release()
+	defer memory.Release(class)
 	waitDuration := time.Since(startTime)
-	list, err := buildList(ctx)
+	list, err := buildList(context.WithValue(ctx, listLimitKey{}, class.MaxListBytes))
 	if errors.Is(err, problem.NoQuorum) && waitDuration > DefaultTimeout/2 {
 		return nil, errListSlotTimeout // The wait used most of the request's time.
 	}

@@ -29,7 +29,7 @@ func TestWaitingLargeListsShareACallThatStartsAfterThem(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{false: DefaultTimeout, true: time.Millisecond}[isAbandoned])
 				defer cancel()
 				result, err := backend.RunList(ctx, key, func(ctx context.Context) (any, error) {
-					if IsSmallList(ctx) {
+					if GetListLimit(ctx) > 0 {
 						return nil, ErrLargeList
 					}
 					built := list{key, time.Now()}
@@ -43,7 +43,7 @@ func TestWaitingLargeListsShareACallThatStartsAfterThem(t *testing.T) {
 		}
 		requests.Wait()
 		time.Sleep(DefaultTimeout)
-		if heldCount := len(backend.Resources.ListSlots) + len(backend.Resources.SmallListSlots); heldCount != 0 {
+		if heldCount := backend.Resources.ListMemory.CountLists(budget.MediumList) + backend.Resources.SmallListMemory.CountLists(budget.SmallList); heldCount != 0 {
 			t.Errorf("%d slots are held, expected 0", heldCount)
 		}
 	})
@@ -54,7 +54,7 @@ func TestTokensWithDifferentCursorPrefixesShareNoList(t *testing.T) {
 		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 		authenticator := auth.NewAuthenticator([]ed25519.PublicKey{key.Public().(ed25519.PublicKey)})
 		backend := Backend{Resources: budget.NewResources(budget.Limits{ClientBytes: 16 << 20})}
-		backend.Resources.ListSlots.AcquireWithContext(t.Context())
+		backend.Resources.ListMemory.Acquire(t.Context(), budget.LargeList)
 		var requests sync.WaitGroup
 		for _, prefix := range []string{"", "billing", "depot"} {
 			claims := auth.Claims{Scopes: []auth.Scope{auth.ScopeRead}}
@@ -65,7 +65,7 @@ func TestTokensWithDifferentCursorPrefixesShareNoList(t *testing.T) {
 			}
 			requests.Go(func() {
 				result, err := backend.RunList(auth.WithGrant(t.Context(), grant), "key", func(ctx context.Context) (any, error) {
-					if IsSmallList(ctx) {
+					if GetListLimit(ctx) > 0 {
 						return nil, ErrLargeList
 					}
 					return auth.GetGrant(ctx).GetCursorPrefix(), nil
@@ -76,7 +76,7 @@ func TestTokensWithDifferentCursorPrefixesShareNoList(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		backend.Resources.ListSlots.Release()
+		backend.Resources.ListMemory.Release(budget.LargeList)
 		requests.Wait()
 	})
 }

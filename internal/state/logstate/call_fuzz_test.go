@@ -21,7 +21,7 @@ func FuzzDecodeCall(f *testing.F) {
 	}
 	var example event.ControlRecord
 	example.Key = namespaces[0] + "billing"
-	for _, operation := range []uint8{operationWrite, operationGet, operationList, operationListSmall, operationSnapshot} {
+	for _, operation := range []uint8{operationWrite, operationGet, operationList, operationListSmall, operationListMedium, operationSnapshot} {
 		f.Add(encodeCall(operation, example))
 	}
 	f.Fuzz(func(t *testing.T, request []byte) {

@@ -124,11 +124,12 @@ func (c *Client) readEntry(ctx context.Context, operation uint8, key string) (se
 
 // ListState returns the entries whose keys start with prefix, sorted by key.
 func (c *Client) ListState(ctx context.Context, prefix string) ([]service.StateEntry, error) {
-	if !service.IsSmallList(ctx) {
+	operation, hasLimit := listOperations[service.GetListLimit(ctx)]
+	if !hasLimit {
 		return c.readEntries(ctx, operationList, prefix)
 	}
-	// A leader before wire version 3 refuses the operation as invalid.
-	entries, err := c.readEntries(ctx, operationListSmall, prefix)
+	// A leader of wire version 3 refuses operationListMedium as invalid.
+	entries, err := c.readEntries(ctx, operation, prefix)
 	if errors.Is(err, problem.TooLarge) || errors.Is(err, problem.InvalidRequest) {
 		return nil, service.ErrLargeList
 	}

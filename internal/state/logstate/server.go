@@ -20,7 +20,8 @@ import (
 //	operationSnapshot u8 | empty bytes      snapshot, or see partedSnapshotMarker
 //	operationListChanges u8 | prefix bytes | after index uvarint | max age ns uvarint
 //	                                        index uvarint | entries
-//	operationListSmall u8 | prefix bytes    entries, or problem.TooLarge above budget.SmallListBytes (wire version 3)
+//	operationListSmall u8 | prefix bytes    entries, or problem.TooLarge above budget.SmallList
+//	operationListMedium u8 | prefix bytes   the same for budget.MediumList (wire version 4)
 //	operationGetWhole u8 | key bytes        entries (0 or 1) (feature level 4)
 //	operationSnapshotPart u8 | log position | byte offset uvarint
 //	                                        up to snapshotPartBytes of that snapshot (feature level 4)
@@ -36,7 +37,11 @@ const (
 	operationGetWhole
 	operationSnapshotPart
 	operationFindPartitionEnds
+	operationListMedium
 )
+
+// listOperations has the operation for each budget.ListClass.MaxListBytes.
+var listOperations = map[int]uint8{budget.SmallList.MaxListBytes: operationListSmall, budget.MediumList.MaxListBytes: operationListMedium}
 
 // Caller executes encoded calls on the leader.
 type Caller interface {
@@ -82,7 +87,7 @@ func decodeCall(request []byte) (operation uint8, record event.ControlRecord, er
 	switch operation = decoder.ReadUint8(); operation {
 	case operationWrite:
 		record = event.DecodeControlRecord(decoder)
-	case operationGet, operationGetWhole, operationList, operationListSmall, operationSnapshot:
+	case operationGet, operationGetWhole, operationList, operationListSmall, operationListMedium, operationSnapshot:
 		record.Key = decoder.ReadString()
 	default:
 		decoder.Failf("unknown state operation %d", operation)
@@ -128,29 +133,34 @@ func (s Server) serveRead(ctx context.Context, operation uint8, key string) ([]b
 	if err != nil {
 		return nil, err
 	}
-	isTooLarge := false
+	isTooLarge, maxBytes := false, 0
+	for limit, listOperation := range listOperations {
+		if operation == listOperation {
+			maxBytes = limit
+		}
+	}
 	reply, err := s.encodeAtCommit(ctx, commit, func(machine *Machine) []byte {
 		if operation == operationSnapshot {
 			return s.Replica.snapshotSource.beginTransfer(machine)
 		}
-		if isTooLarge = operation == operationListSmall && !isSmallList(machine, key); isTooLarge {
+		if isTooLarge = maxBytes > 0 && !isListWithin(machine, key, maxBytes); isTooLarge {
 			return []byte{}
 		}
 		return encodeReadReply(machine, operation, key)
 	})
 	if isTooLarge {
-		return nil, problem.Errorf(problem.TooLarge, "the entries with the prefix %.100q exceed %d bytes", key, budget.SmallListBytes)
+		return nil, problem.Errorf(problem.TooLarge, "the entries with the prefix %.100q exceed %d bytes", key, maxBytes)
 	}
 	return reply, err
 }
 
-func isSmallList(machine *Machine, prefix string) bool {
+func isListWithin(machine *Machine, prefix string, maxBytes int) bool {
 	byteCount := 0
 	for key, entry := range machine.entries {
 		if !strings.HasPrefix(key, prefix) {
 			continue
 		}
-		if byteCount += len(key) + len(getReadValue(key, entry.Value)); byteCount > budget.SmallListBytes {
+		if byteCount += len(key) + len(getReadValue(key, entry.Value)); byteCount > maxBytes {
 			return false
 		}
 	}
@@ -175,7 +185,7 @@ func (s Server) encodeAtCommit(ctx context.Context, commit event.LogPosition, en
 
 func encodeReadReply(machine *Machine, operation uint8, key string) []byte {
 	var entries []service.StateEntry
-	if operation == operationList || operation == operationListSmall {
+	if operation == operationList || operation == operationListSmall || operation == operationListMedium {
 		entries = machine.List(key)
 	} else if entry, exists := machine.Get(key); exists {
 		entries = append(entries, entry)

@@ -11,7 +11,7 @@ COMMON_PREFIX = "depot-" + "x" * 200
 def check_all_lists_succeed():
     cluster = start_cluster(not IS_CONTROL)
     create_cursors(cluster.voters[0], (f"{COMMON_PREFIX}-{index:03}" for index in range(200)))
-    return expect_lists_succeed(cluster.gateways[0], lambda index: COMMON_PREFIX[:-index - 1])
+    return expect_lists_succeed(cluster.gateways[0], lambda index: COMMON_PREFIX[:-index - 1], 200)
 
 
 run_case(check_all_lists_succeed)

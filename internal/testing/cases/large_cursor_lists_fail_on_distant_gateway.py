@@ -10,7 +10,7 @@ from lib_cursor_lists import create_cursors, expect_lists_succeed, start_cluster
 def check_all_lists_succeed():
     cluster = start_cluster(not IS_CONTROL)
     create_cursors(cluster.voters[0], (f"billing-depot-{index:05}" for index in range(1200)))
-    return expect_lists_succeed(cluster.gateways[0], lambda _: "billing")
+    return expect_lists_succeed(cluster.gateways[0], lambda _: "billing", 1200)
 
 
 run_case(check_all_lists_succeed)

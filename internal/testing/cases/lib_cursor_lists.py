@@ -1,5 +1,6 @@
 """Concurrent lists of cursors on a small gateway that is far from the voters."""
 import collections
+import json
 
 from harness import are_ready, expect, require, start_members, wait_until
 from lib_delay import delay_connections
@@ -34,9 +35,11 @@ def create_cursors(member, names):
     connection.close()
 
 
-def expect_lists_succeed(gateway, get_prefix):
+def expect_lists_succeed(gateway, get_prefix, cursor_count):
     """get_prefix takes the index of a client. Return a summary."""
     results = run_in_threads(lambda index: send_timed_request(gateway, f"/v1/cursors?prefix={get_prefix(index)}", 15), range(CLIENT_COUNT))
     failures = collections.Counter((status_code, body[:220]) for status_code, body, _ in results if status_code != 200)
     expect(not failures, f"{failures.total()} of {CLIENT_COUNT} requests failed: {dict(failures)}")
+    counts = {len(json.loads(body)["cursors"]) for _, body, _ in results}
+    expect(counts == {cursor_count}, f"the lists have {counts} cursors, expected {cursor_count}")
     return f"all requests succeeded within {max(duration for _, _, duration in results):.2f} s"
