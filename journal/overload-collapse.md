@@ -1,0 +1,76 @@
+# Retries with short timeouts sustained an overload
+
+## Problem
+
+After an outage, a burst or a pause of the leader, producers with timeouts of 2 s did not recover, although they offered half the capacity. The counters showed four causes:
+
+1. **Gateways sent appends that could not meet their deadlines.** The leader stored them, the answer came too late, and the retry took the path again. The Go client makes this common, because it retries with what is left of a call's deadline.
+2. **HTTP states no timeout.** Each append got 5 s, so a queue of 3 s looked healthy while every client had gone. In one run the gateways counted 9,759 duplicates and no new receipt in 15 s.
+3. **Go clients moved to the voters.** Each `outcome_unknown` counted as a failure of its gateway, and failed gateways rank behind voters. The gateways counted 33 of 12,000 receipts. No error moved a client back.
+4. **`NOT_ENOUGH_REPLICAS` idles franz-go** for up to 5 s, so the link was idle beside a backlog.
+
+## Changes
+
+- While replies are marked, a gateway refuses an append with less than 1.5 predicted latencies left. While the leader marks them, the window excuses no backlog.
+- An HTTP append that has waited 100 ms is not sent if `TCP_INFO` shows a closed connection. A reply after 1.5 s to such a caller is overdue. The check needs no timer or goroutine.
+- Behind overdue replies, duplicates update the window, and a silence is no stall. An overdue reply must take twice the lowest latency, which fixes hang-284.
+- A gateway's `outcome_unknown` moves a Go client at most once in 30 s. Appends return from a discovered voter to a gateway.
+- A gateway resends a refused Kafka batch within its deadline, through the queue that `acks=0` already had. Late responses are the backpressure, so no throttle time is set.
+
+## Results
+
+Old (the parent of these changes) and new ran alternately on an idle machine with 32 virtual CPUs, which waited under 0.8 s for the host in each run. The four cases ran side by side.
+The first three have a capacity of 1,158 a second and offer 579. Their figures are the goodput from 15 to 30 s after the trigger, and the appends still pending then.
+
+| Case | Old | New |
+|---|---|---|
+| `http_retries_sustain_overload` | 0, 23, 35; 18,667 to 19,300 | 578 three times, which is all that is offered; 1 |
+| `go_retries_sustain_overload_after_burst` | 740, 724, 775; 12,049 to 12,824 | 1,030, 1,124, 979; 1 to 2,152 |
+| `go_retries_sustain_overload_after_outage` | 309, 293, 253; 13,647 to 14,236 | **838**, 1,019, **830**; 1,002 to 5,084. Two runs miss the case's 868. |
+| `kafka_backlog_outlasts_overload` | 27,845 to 53,486 pending after 30 s | Drained after 14, 16 and 16 s |
+
+Parts alone, one run each on 8 CPUs. The first prototype is the first change, with the last latency as its prediction and only for the leader's own marks.
+
+| Build | HTTP | Go, burst | Go, outage |
+|---|---|---|---|
+| First prototype | 0 | 740 | |
+| New gateways, old client | As above | 1,014 | 639 |
+| Old gateways, new client | | 737 | 291 |
+| The changes for closed connections and duplicates, with the first prototype | Drained | | |
+
+The Kafka change was not measured without the others.
+
+**A leader without CPU gains little that this machine can show.** `overload-burst --gateways 20 --followers 0 --rate 1000 --burst-rate 155000` ran alternately on 8 CPUs. The leader's capacity was 124,000 a second.
+The generator sent up to 1.8 s late, because 3 to 5 million refusals saturated it and the gateways. Every run failed appends, so hang-160 stays open.
+
+| Build | Goodput, thousands a second | Failed appends | Unknown attempts |
+|---|---|---|---|
+| Old | 61, 80, 70 | 90,003; 321,956; 13,470 | 802; 460,178; 0 |
+| First prototype | 76, 71, 68 | 16,480; 104,317; 30,538 | 202; 220; 0 |
+| New | 79, 67, 94 | 8,533; 118,532; 230 | 29; 3,250; 95,597 |
+
+In the simulator (`backlog_test.go`), with a queue in front of the leader, the old code fails three of four combinations; after a pause at three times the capacity its goodput is 12%.
+With the queue in the leader and that pause, it had about 65,000 unknown outcomes in 5 s, and now has 232. A pause of 900 ms at half the capacity still refuses nothing.
+
+## What failed
+
+- **The last latency as the prediction, also behind overdue replies.** One long latency refused everything until nothing was in flight. The mark then ended, and the gateway flooded the link again: 341 a second, against 616 without it.
+  The prediction now falls with the bytes in flight, and a refusal behind a queue prolongs the mark. Without a queue it must not, or one client's short deadlines would keep the mark for ever.
+- **Two latencies instead of 1.5** slowed the drain on a path of 800 ms.
+- **Ranking overloaded gateways before voters** did not keep clients off the voters. A congested gateway loses its route and answers `no_quorum`, which rightly sends them there. They had to return.
+- **Returning after 1 s** was too late after an outage, because the clients on voters had filled the link by then: 237 and 501 a second, against 830 to 1,029 with 100 ms.
+- **Still excusing a backlog under the leader's marks** left 42,521 unknown outcomes in the simulator. It is this half of the first change that delays the first refusal in `TestOverloadCausesRefusalsAndNoElection`
+  past the end of its 3 s on one seed, with a worst wait of 1.38 s. That test now also runs 6 s, which must refuse on four seeds.
+- **Letting every mark last while the member refuses** only delayed the first problem below by 3 s.
+- **Adding the lowest latency to the overdue threshold** noticed a real queue too late on a path of 800 ms.
+
+## What remains
+
+A member still infers the queue from latencies. Flow control that the leader states should remove the first four.
+
+- A leader whose link limits replication takes the steps in its commit time for a slower disk, and stops marking. In the simulator, goodput stays near the capacity, but most attempts are then unknown.
+- hang-745: up to 4 MiB from each gateway is sent before the first reply is overdue, and there are no receipts until that has drained.
+- hang-746: after an outage, Go clients reach the voters before the gateways, and fill the link. Recovery takes 15 s or more.
+- hang-744: a round trip that rises to 1.6 s still counts as a queue. It is worse than before, with 73 to 77% refused against 51 to 54%, because a silence is no longer a stall there.
+  Without that rule, the simulator's outage at three times the capacity stays at half the goodput.
+- Refusals state no retry delay on the native protocol, and uploads of HTTP lines do not check their connection.
