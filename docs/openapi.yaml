@@ -669,6 +669,7 @@ components:
         local_start_offset: {$ref: "#/components/schemas/Offset"}
         free_bytes: {type: integer, format: int64}
         failing: {type: boolean}
+        superseded_by: {type: string}
     KeyIndexStatus:
       type: object
       required: [end_offset, missing_event_count, scanned_event_count, run_count, archived_run_count, disk_bytes]

@@ -83,7 +83,9 @@ type Archiver struct {
 	damagedRead atomic.Pointer[feedplan.Query]
 	// oldestPending is the log position of the first batch with events that were not archived at the last measurement, or zero.
 	oldestPending atomic.Pointer[event.LogPosition]
-	freeBytes     atomic.Int64
+	// startIndex is the first commit that runUploads has seen with a quorum, or 0.
+	startIndex event.Index
+	freeBytes  atomic.Int64
 }
 
 // NewArchiver returns an Archiver. It does not use config.Voter yet.
@@ -94,7 +96,6 @@ func NewArchiver(config Config) *Archiver {
 		clientReader: NewReader(config.Store, readTimeout), derivedReader: newRangeReader(config.Store, readTimeout),
 	}
 	a.oldestPending.Store(&event.LogPosition{})
-	a.manifest.Store(&confirmedManifest{})
 	return a
 }
 

@@ -194,3 +194,31 @@ func FuzzDecodeLineage(f *testing.F) {
 		}
 	})
 }
+
+func TestForkKeepsNothingOfItsParentsManifestOrSuccessors(t *testing.T) {
+	archiver, store, voter, objects := buildRecordedArchive(t, 3)
+	segmenttest.RequireNoError(t, archiver.newWriter(successorID).RecordSuccession(t.Context(), testClusterID))
+	segmenttest.RequireNoError(t, archiver.probeArchive(t.Context(), voter.record))
+	archiver.FindSuccessors(t.Context(), testClusterID)
+	requireErrorText(t, archiver.GetAppendRefusal(), successorID.String())
+
+	// The fork's log ends before the parent's archive.
+	voter.clusterID = &event.ClusterID{3}
+	catalog, err := archiver.reader.LoadCatalog(t.Context(), objects[0])
+	segmenttest.RequireNoError(t, errors.Join(err, archiver.confirmManifest(t.Context(), catalog, time.Hour)))
+	archiver.FindSuccessors(t.Context(), *voter.clusterID)
+	if manifest, err := readTestManifest(t, store, *voter.clusterID); err != nil || manifest.LastObject.Key != objects[0].GetKey() || archiver.GetAppendRefusal() != nil {
+		t.Errorf("ReadManifest returned %+v and %v, and GetAppendRefusal %v", manifest, err, archiver.GetAppendRefusal())
+	}
+}
+
+func TestOnlyABatchFromBeforeTheStartIsDueByItsTimestamp(t *testing.T) {
+	log, archiver := segmenttest.ExtendLog(nil, 1, 2, 0), newTestArchiver(&memoryStore{}, &memoryVoter{}, "a", "a")
+	archiver.startIndex = 1
+	for age, expected := range map[time.Duration]time.Duration{-time.Hour: time.Minute, 20 * time.Second: 40 * time.Second, time.Hour: 0} {
+		now := log[0].Timestamp().Time().Add(age)
+		if before, after := archiver.computeUploadDelay(log[0], now), archiver.computeUploadDelay(log[1], now); before != expected || after != time.Minute {
+			t.Errorf("at the age %s, the delays are %s and %s, expected %s and 1m", age, before, after, expected)
+		}
+	}
+}

@@ -6,14 +6,24 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // confirmedManifest is the manifest that this voter read or wrote last.
 type confirmedManifest struct {
+	clusterID  event.ClusterID
 	lastObject ManifestObject
 	time       time.Time
+}
+
+// getConfirmedManifest returns the zero value for the manifest of another cluster ID, as from before a fork.
+func (a *Archiver) getConfirmedManifest() confirmedManifest {
+	if confirmed := a.manifest.Load(); confirmed != nil && confirmed.clusterID == a.voter.GetClusterID() {
+		return *confirmed
+	}
+	return confirmedManifest{}
 }
 
 // hasManifest is false while a voter may run a release that uploads without updating the manifest.
@@ -22,15 +32,16 @@ func (a *Archiver) hasManifest() bool { return a.voter.GetFeatureLevel() >= wire
 // confirmManifest precedes every upload and removal. It fails unless this voter has read or written the manifest within maxAge.
 // It writes a missing or damaged one, if checkCatalogIdentity proves that the store is the archive that holds catalog.
 func (a *Archiver) confirmManifest(ctx context.Context, catalog Catalog, maxAge time.Duration) error {
-	if !a.hasManifest() || time.Since(a.manifest.Load().time) < maxAge {
+	if !a.hasManifest() || time.Since(a.getConfirmedManifest().time) < maxAge {
 		return nil
 	}
-	manifest, err := a.reader.ReadManifest(ctx, a.voter.GetClusterID())
+	clusterID := a.voter.GetClusterID()
+	manifest, err := a.reader.ReadManifest(ctx, clusterID)
 	if err == nil {
-		a.manifest.Store(&confirmedManifest{lastObject: manifest.LastObject, time: time.Now()})
+		a.manifest.Store(&confirmedManifest{clusterID: clusterID, lastObject: manifest.LastObject, time: time.Now()})
 		return nil
 	}
-	a.manifest.Store(&confirmedManifest{lastObject: a.manifest.Load().lastObject})
+	a.manifest.Store(&confirmedManifest{clusterID: clusterID, lastObject: a.getConfirmedManifest().lastObject})
 	if !errors.Is(err, ErrDamaged) {
 		return err
 	}
@@ -47,16 +58,16 @@ func (a *Archiver) writeManifest(ctx context.Context, last Reference) error {
 	if !a.hasManifest() {
 		return nil
 	}
-	manifest := a.describeCluster()
+	clusterID, manifest := a.voter.GetClusterID(), a.describeCluster()
 	manifest.LastObject, manifest.UpdateTime = NewManifestObject(last), time.Now().UTC()
 	manifest.CommitEndOffset = a.voter.GetLeadership().Commit.EndOffset
-	if known := a.manifest.Load().lastObject; known.EndIndex > last.End.Index {
+	if known := a.getConfirmedManifest().lastObject; known.EndIndex > last.End.Index {
 		manifest.LastObject = known
 	}
-	if err := a.newWriter(a.voter.GetClusterID()).WriteManifest(ctx, manifest); err != nil {
+	if err := a.newWriter(clusterID).WriteManifest(ctx, manifest); err != nil {
 		return err
 	}
-	a.manifest.Store(&confirmedManifest{lastObject: manifest.LastObject, time: time.Now()})
+	a.manifest.Store(&confirmedManifest{clusterID: clusterID, lastObject: manifest.LastObject, time: time.Now()})
 	return nil
 }
 

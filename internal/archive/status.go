@@ -10,7 +10,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -61,8 +60,8 @@ func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string
 	if errors.Is(err, ErrDamaged) {
 		err = fmt.Errorf("%w; check that %s is mounted and is the other voters' --archive, or put the object back", err, a.config.Store)
 	}
-	if refusal := a.GetAppendRefusal(); refusal != nil {
-		warnings = append(warnings, problem.Convert(refusal, problem.Superseded).Detail)
+	if refusal := a.succession.refusal.Load(); refusal != nil {
+		status.SupersededBy, warnings = refusal.successorID, append(warnings, refusal.err.Detail)
 	}
 	if err != nil {
 		warnings = append(warnings, fmt.Sprintf("%v. Meanwhile this voter keeps its events, and its disk has %s free", err, humanize.Bytes(uint64(status.FreeBytes))))

@@ -25,11 +25,16 @@ const (
 
 // succession is what one voter knows about the clusters that supersede its own.
 type succession struct {
-	// mutex serializes updateRefusal, and guards listedIDs, which the archive has named.
-	mutex     sync.Mutex
-	listedIDs []string
-	// refusal, unless nil, is the answer to every append.
-	refusal atomic.Pointer[error]
+	// mutex serializes updateRefusal, and guards listedKeys, the archive's records. A fork changes the cluster ID that they must have.
+	mutex      sync.Mutex
+	listedKeys []string
+	refusal    atomic.Pointer[appendRefusal]
+}
+
+// appendRefusal is the answer to every append of a cluster that successorID has superseded.
+type appendRefusal struct {
+	successorID string
+	err         *problem.Error
 }
 
 func getSuccessorDirectory(parentID event.ClusterID) string {
@@ -45,7 +50,7 @@ func (w Writer) RecordSuccession(ctx context.Context, parentID event.ClusterID) 
 // GetAppendRefusal returns the error for appends to a superseded cluster, or else nil. It never blocks.
 func (a *Archiver) GetAppendRefusal() error {
 	if refusal := a.succession.refusal.Load(); refusal != nil {
-		return *refusal
+		return refusal.err
 	}
 	return nil
 }
@@ -71,8 +76,8 @@ func (a *Archiver) listSuccessors(ctx context.Context, clusterID event.ClusterID
 	return a.config.Store.ListKeys(ctx, getSuccessorDirectory(clusterID), func(key string) {
 		a.succession.mutex.Lock()
 		defer a.succession.mutex.Unlock()
-		if id, err := event.ParseClusterID(path.Base(key)); err == nil && !slices.Contains(a.succession.listedIDs, id.String()) {
-			a.succession.listedIDs = append(a.succession.listedIDs, id.String())
+		if id, err := event.ParseClusterID(path.Base(key)); err == nil && id.String() == path.Base(key) && !slices.Contains(a.succession.listedKeys, key) {
+			a.succession.listedKeys = append(a.succession.listedKeys, key)
 		}
 	})
 }
@@ -99,8 +104,9 @@ func (a *Archiver) updateRefusal() (activeIDs, unrecordedIDs []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	activeIDs, overriddenIDs := a.listRecordedSuccessors()
-	for _, id := range s.listedIDs {
-		if !slices.Contains(activeIDs, id) && !slices.Contains(overriddenIDs, id) {
+	for _, key := range s.listedKeys {
+		id, isOwn := strings.CutPrefix(key, getSuccessorDirectory(a.voter.GetClusterID())+"/")
+		if isOwn && !slices.Contains(activeIDs, id) && !slices.Contains(overriddenIDs, id) {
 			unrecordedIDs = append(unrecordedIDs, id)
 		}
 	}
@@ -108,9 +114,9 @@ func (a *Archiver) updateRefusal() (activeIDs, unrecordedIDs []string) {
 		s.refusal.Store(nil)
 		return nil, nil
 	}
-	refusal := problem.Errorf(problem.Superseded, "this cluster refuses appends, because cluster %s has superseded it; send them there, and stop these voters. "+
+	detail := fmt.Sprintf("this cluster refuses appends, because cluster %s has superseded it; send them there, and stop these voters. "+
 		"If that was a mistake, stop that cluster and run `quorlog cluster resume --superseded-by %[1]s`", activeIDs[0])
-	if s.refusal.Swap(&refusal) == nil {
+	if s.refusal.Swap(&appendRefusal{successorID: activeIDs[0], err: &problem.Error{Code: problem.Superseded, Detail: detail}}) == nil {
 		a.config.Logger.Warn("another cluster has superseded this one, so it refuses appends", "successor", activeIDs[0])
 	}
 	return activeIDs, unrecordedIDs

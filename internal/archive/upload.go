@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -108,10 +109,11 @@ func (a *Archiver) awaitDueBatches(ctx context.Context, record Record) (batches 
 		now := time.Now()
 		// A restored cluster can be restored in turn only once it has an object of its own.
 		isFirstAfterRestore := last.Number > 0 && last.ClusterID != clusterID && len(batches) > 0
-		// The interval counts from the batch's timestamp, so that a restart does not prolong it. A timestamp in the future counts as now.
+		if leadership.HasQuorum && leadership.Commit.Term == leadership.Term {
+			a.startIndex = cmp.Or(a.startIndex, leadership.Commit.Index)
+		}
 		if i := slices.IndexFunc(batches[scannedCount:], hasUserData); dueTime.IsZero() && i >= 0 {
-			age := min(max(now.Sub(batches[scannedCount+i].Timestamp().Time()), 0), a.config.getInterval())
-			dueTime = now.Add(a.config.getInterval() - age)
+			dueTime = now.Add(a.computeUploadDelay(batches[scannedCount+i], now))
 		}
 		// A restore must not revive a token, so its revocation does not wait for the interval.
 		if revocationTime.IsZero() && slices.ContainsFunc(batches[scannedCount:], tokenstore.HasRevocation) {
@@ -128,6 +130,16 @@ func (a *Archiver) awaitDueBatches(ctx context.Context, record Record) (batches 
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// computeUploadDelay returns how long batch may still wait. A restart must not prolong the wait, so the interval of a batch from before it counts
+// from that batch's timestamp. No other does, because a log whose time is far behind this voter's clock would upload each batch alone.
+func (a *Archiver) computeUploadDelay(batch event.Batch, now time.Time) time.Duration {
+	interval := a.config.getInterval()
+	if a.startIndex > 0 && batch.Index() > a.startIndex {
+		return interval
+	}
+	return min(max(interval-now.Sub(batch.Timestamp().Time()), 0), interval)
 }
 
 // hasUserData is false for the archive's own records, which would otherwise keep an idle log uploading.

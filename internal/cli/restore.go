@@ -144,8 +144,8 @@ func (o *restoreOptions) probeVoter(ctx context.Context, address string) (string
 	ctx, cancel := context.WithTimeout(ctx, voterProbeTimeout)
 	defer cancel()
 	status, err := cluster.GetStatus(ctx, address)
-	if o.adminCredentials == "" && errors.Is(err, client.ErrUnauthenticated) {
-		return "", fmt.Errorf("a member answers at %s, and states its cluster only with --admin-credentials; stop it, or pass that flag", address)
+	if errors.Is(err, client.ErrUnauthenticated) {
+		return "", fmt.Errorf("a member answers at %s, and states its cluster only with valid --admin-credentials; stop it, or pass that flag", address)
 	}
 	return status.ClusterID, nil
 }

@@ -41,7 +41,7 @@ func (r Registry) InstrumentAppender(next chain.Appender, cpuRefusalCount *atomi
 		Name: "quorlog_appends_total", Help: "Appends that this member answered, by result: stored, duplicate or an error code.",
 	}, []string{"result"})
 	// A series that first appears with a positive value has no increase, so an alert would miss it.
-	for _, code := range []problem.Code{problem.Overloaded, problem.NoQuorum, problem.OutcomeUnknown, problem.StorageFull} {
+	for _, code := range []problem.Code{problem.Overloaded, problem.NoQuorum, problem.OutcomeUnknown, problem.StorageFull, problem.Superseded} {
 		results.WithLabelValues(string(code))
 	}
 	promauto.With(r.registry).NewCounterFunc(prometheus.CounterOpts{

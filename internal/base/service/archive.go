@@ -19,4 +19,6 @@ type ArchiveStatus struct {
 	FreeBytes int64 `json:"free_bytes"`
 	// IsFailing is true while this voter cannot write or verify the archive. A warning has the cause.
 	IsFailing bool `json:"failing"`
+	// SupersededBy, unless empty, is the cluster that has replaced this one, which therefore refuses appends.
+	SupersededBy string `json:"superseded_by,omitempty"`
 }
