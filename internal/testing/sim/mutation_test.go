@@ -58,6 +58,7 @@ func TestPlantedBugs(t *testing.T) {
 			t.Fatalf("none of %d seeds found a voter that follows an exited leader", *seedCount)
 		}
 	})
+	checkPlantedGroupBugs(t)
 	for _, bug := range plantedDriverBugs {
 		runWithMutant(t, bug.plantedBug, "e2e", func(t *testing.T, binaryPath string) {
 			if !hasFailedWithViolation(runMutant(t, binaryPath, "-test.run=^"+bug.testName+"$")) {
@@ -112,7 +113,7 @@ func buildMutant(t *testing.T, packageName, sourcePath, source string) (binaryPa
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(mutantPath, []byte(source), 0o600))
 	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	binaryPath = filepath.Join(directory, packageName+".test")
+	binaryPath = filepath.Join(directory, filepath.Base(packageName)+".test")
 	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath, "../"+packageName).CombinedOutput(); err != nil {
 		t.Fatalf("cannot build the mutant: %v\n%s", err, output)
 	}

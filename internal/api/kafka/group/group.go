@@ -82,14 +82,16 @@ func (g *group) addConsumer(member kafkastate.Member) *consumer {
 	added := &consumer{Member: member, memory: g.coordinator.memory.NewReservation(nil)}
 	added.sessionTimer = g.startTimer(member.SessionTimeout, added.hasExpired, func() {
 		_ = g.removeConsumers(func(c *consumer) bool { return c == added }, "its session expired")
-	}, func() {
-		for _, current := range g.consumers {
-			current.renewSession()
-		}
-	})
+	}, g.renewSessions)
 	added.renewSession()
 	g.consumers = append(g.consumers, added)
 	return added
+}
+
+func (g *group) renewSessions() {
+	for _, current := range g.consumers {
+		current.renewSession()
+	}
 }
 
 // findFirstConsumer returns nil if no consumer is selected.

@@ -18,6 +18,10 @@ func (unreachableState) GetEntry(context.Context, string) (service.StateEntry, e
 	return service.StateEntry{}, problem.NoQuorum
 }
 
+func (unreachableState) ListState(context.Context, string) ([]service.StateEntry, error) {
+	return nil, problem.NoQuorum
+}
+
 func TestHeartbeatWithoutAQuorumFailsOnlyAtAPartitionedCoordinator(t *testing.T) {
 	runWithGroup(t, func(f fixture, first Sender) {
 		isPartitioned := false
@@ -35,6 +39,18 @@ func TestNoSessionExpiresWithoutAQuorum(t *testing.T) {
 		f.visitGroups(func(*group) { f.config.Store.State = unreachableState{state} })
 		time.Sleep(5*sessionTimeout + sessionTimeout/2)
 		f.visitGroups(func(*group) { f.config.Store.State = state })
+		f.expectHeartbeat(first, nil)
+	})
+}
+
+func TestConsumerHasTimeForAHeartbeatAfterTheQuorumReturns(t *testing.T) {
+	runWithGroup(t, func(f fixture, first Sender) {
+		state := f.config.Store.State
+		f.config.Store.State = unreachableState{state}
+		time.Sleep(sessionTimeout - time.Second)
+		f.reconcileGroups(f.t.Context())
+		f.visitGroups(func(*group) { f.config.Store.State = state })
+		time.Sleep(sessionTimeout / 2)
 		f.expectHeartbeat(first, nil)
 	})
 }

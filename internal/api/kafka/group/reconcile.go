@@ -31,6 +31,8 @@ func (c *Coordinator) reconcileGroups(ctx context.Context) {
 	entriesByGroup, err := c.config.Store.ListGroupEntries(ctx)
 	if err != nil {
 		c.unloadIfPartitioned()
+		// A session must not end just after the quorum returns, before its consumer has found this member again.
+		c.visitGroups((*group).renewSessions)
 		return
 	}
 	c.visitGroups(func(current *group) {
