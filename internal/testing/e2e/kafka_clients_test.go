@@ -28,6 +28,8 @@ type kafkaLibrary struct {
 	produceValues func(t *testing.T, c kafkaCluster, codec string, values []string)
 	// startConsumer joins kafkaGroup. stop leaves it, and returns the values that it has read.
 	startConsumer func(t *testing.T, c kafkaCluster) (stop func() []string)
+	// restartsWithoutCoordinator means that a consumer whose coordinator dies does not look for another, and restarts as a new member.
+	restartsWithoutCoordinator bool
 }
 
 func getKafkaKey(value string) string { return value[:kafkaKeyBytes] }
@@ -48,6 +50,7 @@ func testKafkaLibrary(t *testing.T, library kafkaLibrary) {
 		"retries":     func(t *testing.T) { testKafkaRetries(t, library, false) },
 		"request IDs": func(t *testing.T) { testKafkaRetries(t, library, true) },
 		"whole log":   func(t *testing.T) { testKafkaGroup(t, library, event.WholeLogTopic, false) },
+		"coordinator": func(t *testing.T) { testKafkaCoordinatorFailure(t, library) },
 		"partitions":  func(t *testing.T) { testKafkaGroup(t, library, kafkaTopic, true) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestKafkaWithFranz(t *testing.T) {
-	testKafkaLibrary(t, kafkaLibrary{produceWithFranz, startFranzConsumer})
+	testKafkaLibrary(t, kafkaLibrary{produceValues: produceWithFranz, startConsumer: startFranzConsumer})
 }
 
 func (c kafkaCluster) newFranzClient(options ...kgo.Opt) *kgo.Client {

@@ -82,7 +82,9 @@ func (s kafkaScript) getLibrary() kafkaLibrary {
 
 // This test needs `npm ci` in testdata/kafkajs.
 func TestKafkaWithKafkaJS(t *testing.T) {
-	testKafkaLibrary(t, kafkaScript{"node", "testdata/kafkajs/client.js"}.getLibrary())
+	library := kafkaScript{"node", "testdata/kafkajs/client.js"}.getLibrary()
+	library.restartsWithoutCoordinator = true
+	testKafkaLibrary(t, library)
 }
 
 // getKafkaPythonScript takes the interpreter that has kafka-python and its codecs from KAFKA_PYTHON.

@@ -17,13 +17,13 @@ type saramaLibrary struct{ isPinned bool }
 
 func TestKafkaWithSarama(t *testing.T) {
 	var library saramaLibrary
-	testKafkaLibrary(t, kafkaLibrary{library.produceValues, library.startConsumer})
+	testKafkaLibrary(t, kafkaLibrary{produceValues: library.produceValues, startConsumer: library.startConsumer})
 }
 
 // A pinned client needs Metadata 11, and a flexible version of most other APIs.
 func TestKafkaWithSaramaPinnedToKafka4(t *testing.T) {
 	library := saramaLibrary{isPinned: true}
-	testKafkaLibrary(t, kafkaLibrary{library.produceValues, library.startConsumer})
+	testKafkaLibrary(t, kafkaLibrary{produceValues: library.produceValues, startConsumer: library.startConsumer})
 }
 
 func (s saramaLibrary) newConfig(c kafkaCluster) *sarama.Config {
