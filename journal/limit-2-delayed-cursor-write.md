@@ -1,5 +1,7 @@
 # A delayed HTTP cursor write overwrote a later one
 
+This entry describes v0.3.0. [A later change](conditions-that-a-request-must-state.md) closed the bug.
+
 - **Found by:** An independent model tester.
 - **Symptom:** A write that waited 3 s in a paused gateway moved the cursor from 8 back to 3.
 - **Cause:** An HTTP write has no ticket, so the member takes one when it reads the request, and that ticket covers the later write.

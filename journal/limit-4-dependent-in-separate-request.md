@@ -1,5 +1,7 @@
 # A dependent in a separate request is stored after a conflict
 
+This entry describes v0.3.0. [A later change](conditions-that-a-request-must-state.md) closed the bug.
+
 This is open. An independent model tester let worker A store a settlement. Worker B sent other content under that request ID, and in a second request a payout whose `after` named it.
 The settlement got `request_id_conflict`, and the payout was stored.
 

@@ -1,5 +1,7 @@
 # One slow clock froze timestamps while two voters were down
 
+This entry describes v0.3.0. [A later change](latest-time-of-a-batch.md) closed the bug.
+
 - **Found by:** An independent model tester.
 - **Symptom:** Three of five voters started, and one's clock then fell 50 s behind. A read with `since` missed a new event.
 - **Cause:** The leader had no readings of the other two. One clock that is behind then looks like two that are ahead, and it selects the lower time, because a high one cannot be undone.

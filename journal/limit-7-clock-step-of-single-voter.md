@@ -1,5 +1,7 @@
 # A single voter's clock step put timestamps in the future
 
+This entry describes v0.3.0. [A later change](latest-time-of-a-batch.md) closed the bug.
+
 - **Found by:** An independent model tester.
 - **Symptom:** The clock was a year ahead for one append. All later events had that timestamp.
 - **Cause:** A single voter followed its clock at once, and timestamps never decrease.

@@ -1,5 +1,7 @@
 # loss-73: An interrupted recovery hides a replacement with v0.2.0 (fixed for processes of this release)
 
+This entry describes v0.3.0. [A later change](requiring-wire-version-3.md) closed the bug.
+
 - **Found by:** The developer of the fix of loss-42. An independent model tester found two more triggers.
 - **Symptom:** As in loss-42, a true attestation on the old machine lost 20 acknowledged events.
 - **Cause:** v0.2.0 raises a replacement's incarnation by 1, so the old machine's interrupted recoveries outrank it. The peers state no evidence of that if both had one address, if the old machine had just moved, or if they run v0.2.0.

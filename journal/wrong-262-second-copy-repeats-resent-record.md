@@ -1,5 +1,7 @@
 # A second copy repeats a Kafka record that was resent after a restore
 
+This entry describes v0.3.0. [A later change](exports-state-their-appends.md) closed the bug.
+
 - **Found by:** An independent model tester, by reading. The case confirmed it.
 - **Symptom:** A batch without a response is copied from A to B. A is restored without it, and stores the producer's retry at another offset. The next copy stores it in B again.
 - **Cause:** The copy's request ID, `kafka/NAME@OFFSET`, contains the source's offset, and a cluster finds only whole IDs.

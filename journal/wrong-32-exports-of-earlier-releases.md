@@ -1,5 +1,7 @@
 # Exports of earlier releases let an import split an append
 
+This entry describes v0.3.0. [A later change](exports-state-their-appends.md) closed the bug.
+
 - **Found by:** An independent model tester.
 - **Symptom:** `read --topic --limit 2` on a cluster of v0.2.0 exported half of an atomic append, and the import stored that half under its request ID.
 - **Cause:** Filtered pages have no append positions below wire version 3, and the earlier command prints none.
