@@ -34,6 +34,12 @@ type Config struct {
 	Losses *LossReport
 	// InspectBroker, unless nil, asks the member at a native address for its state.
 	InspectBroker func(ctx context.Context, address string) (BrokerState, error)
+	// Consumers is this member's tracker. CheckConsumer, unless nil, calls IsConsumerMissing on that of the member at a native address.
+	Consumers     *ConsumerTracker
+	CheckConsumer func(ctx context.Context, address string, key uint64) (isMissing bool, err error)
+	// RoutesByAddress also spreads clients with one client.id over the members. It is off by default, because members that see different
+	// addresses move a client at each refresh of its metadata. Turn it on if none do. See journal/kafka-routing.md.
+	RoutesByAddress bool
 }
 
 type server struct {
@@ -46,6 +52,8 @@ type server struct {
 	connectionCount   atomic.Uint32
 	topicList         *topicList
 	savedTimeSearches *lru.Cache[timeSearchKey, timeSearchProgress]
+	bypassVerdicts    *lru.Cache[routingKey, bypassVerdict]
+	sharedKeys        sharedKeyDetector
 	// acknowledgedEnds has, by producerRun.idPrefix, the endSequence of the last split batch that any connection has acknowledged.
 	acknowledgedEnds *lru.Cache[string, kafkastate.Sequence]
 	// comparisonMemory covers the reads of compareResends. It is apart from ClientMemory, which the batches that wait for those reads can fill.
@@ -55,13 +63,16 @@ type server struct {
 func newServer(config Config) *server {
 	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}, topicList: newTopicList(config.Backend.TopicRegistry)}
 	s.savedTimeSearches, _ = lru.New[timeSearchKey, timeSearchProgress](maxSavedTimeSearches) // The size is positive.
+	s.bypassVerdicts, _ = lru.New[routingKey, bypassVerdict](maxTrackedClients)
 	s.acknowledgedEnds, _ = lru.New[string, kafkastate.Sequence](maxAcknowledgedEnds)
 	s.comparisonMemory = &budget.Budget{Limit: config.Backend.Resources.ClientMemory.Limit / comparisonMemoryDivisor, Granularity: budget.UnreservedBytes, EvictionAge: overloadTimeout}
 	s.topology.inspectBroker = config.InspectBroker
 	s.Losses = cmp.Or(s.Losses, new(LossReport))
 	s.refusalLog.logger, s.refusalLog.byKind = config.Logger, map[[2]string]*refusalLogState{}
 	s.partitionEnds.finder = config.Backend.PartitionEndFinder
-	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned})
+	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{
+		Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned, Logger: config.Logger,
+	})
 	s.metrics = config.Registry.RegisterKafka(s.coordinator)
 	return s
 }
@@ -69,12 +80,12 @@ func newServer(config Config) *server {
 // Serve answers requests until ctx ends. It then closes listener, and answers the requests that it has read.
 func Serve(ctx context.Context, listener net.Listener, config Config) {
 	s := newServer(config)
-	defer s.coordinator.Close()
+	defer s.coordinator.UnloadGroups()
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	expiryCtx, cancelExpiry := context.WithCancel(ctx)
-	defer cancelExpiry()
-	connections.Go(func() { s.coordinator.RunClaimExpiry(expiryCtx) })
+	backgroundCtx, cancelBackground := context.WithCancel(ctx)
+	defer cancelBackground()
+	connections.Go(func() { s.coordinator.RunReconciliation(backgroundCtx) })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
 		socket, err := transport.AcceptConn(listener)

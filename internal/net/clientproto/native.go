@@ -57,6 +57,9 @@ const KindClusterCommand transport.Kind = 32
 // KindAssignVoter is answered with KindDocument: service.AssignProgress. It exists from wire version 4.
 const KindAssignVoter transport.Kind = 33
 
+// KindCheckKafkaConsumer, from wire version 4, is sent only by members. It is answered with KindDocument: bool.
+const KindCheckKafkaConsumer transport.Kind = 40
+
 // IsTopicRequest reports whether kind is one of those.
 func IsTopicRequest(kind transport.Kind) bool {
 	return KindCreateTopic <= kind && kind <= KindListTopics

@@ -25,6 +25,7 @@ import (
 //	KindFind    request ID bytes | [expected offset plus 1, uvarint]
 //	KindAttest  attestation bytes
 //	KindClusterCommand  service.ClusterCommand, JSON bytes
+//	KindCheckKafkaConsumer  routing key u64
 //	KindTransfer  successor bytes
 //	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
@@ -57,6 +58,8 @@ type Request struct {
 	Successor string
 	// Assignment is set for KindAssignVoter.
 	Assignment *service.AssignRequest
+	// RoutingKey is the subject of KindCheckKafkaConsumer.
+	RoutingKey uint64
 	// ClusterCommand is set for KindClusterCommand.
 	ClusterCommand *service.ClusterCommand
 }
@@ -90,6 +93,8 @@ func (r *Request) Encode(buffer []byte) []byte {
 		}
 	case KindAssignVoter:
 		encodeAssignRequest(&encoder, r.Assignment)
+	case KindCheckKafkaConsumer:
+		encoder.PutUint64(r.RoutingKey)
 	case KindTransfer:
 		encoder.PutString(r.Successor)
 	case KindClusterCommand:
@@ -131,6 +136,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		err = event.ValidateRequestID("request ID", request.RequestID)
 	case KindAssignVoter:
 		request.Assignment = decodeAssignRequest(decoder)
+	case KindCheckKafkaConsumer:
+		request.RoutingKey = decoder.ReadUint64()
 	case KindTransfer:
 		request.Successor = decoder.ReadString()
 	case KindClusterCommand:

@@ -190,6 +190,7 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
+		EstimateLatestTime: c.wallClocks.estimateLatestTime,
 		FindPartitionCount: func(topic string) int { return c.state.FindPartitionCount(topic) },
 		GroupReplies:       func(deliver func()) { c.uplinkServer.GroupReplies(deliver) }, ConfirmCommit: leaderService{consensus: c}.ConfirmCommit,
 		GetAppendRefusal: c.tieredLog.getAppendRefusal,
