@@ -15,8 +15,8 @@ const (
 	discoveryAddressesPerRole = 16
 	// discoveryCacheLifetime lets many connecting clients share one scan of the member list.
 	discoveryCacheLifetime = time.Second
-	// leaderlessCacheLifetime is shorter, because joining members wait for their seeds to name a leader.
-	leaderlessCacheLifetime = 50 * time.Millisecond
+	// incompleteCacheLifetime applies to a sample without a leader or with room for more gateways, which a client would miss.
+	incompleteCacheLifetime = 50 * time.Millisecond
 )
 
 // Refusals while the CPU is saturated.

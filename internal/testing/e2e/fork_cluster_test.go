@@ -1,30 +1,26 @@
 package e2e
 
 import (
-	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/detect/gossip"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
-	"github.com/quorlog/quorlog/internal/net/transport"
-	"github.com/quorlog/quorlog/internal/server/member"
+	"github.com/quorlog/quorlog/internal/storage/directoryid"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
 // otherHistory describes how a second cluster relates to the first.
 type otherHistory struct {
-	// isFork makes it a cold copy of the first. Otherwise it has its own cluster ID.
-	isFork bool
+	// isFork makes it a forked copy of the first. isClone makes it a block-level clone, which has the
+	// first's ID and addresses, and so stops before the first resumes. Otherwise it is unrelated.
+	isFork, isClone bool
 	// eventCount is the number of events that only it has. The first has ownEventCount of its own.
 	eventCount int
 }
@@ -32,12 +28,13 @@ type otherHistory struct {
 const sharedEventCount, ownEventCount = 10, 40
 
 var otherHistories = map[string]otherHistory{
-	"foreign":      {eventCount: 2 * ownEventCount},
-	"shorter fork": {isFork: true, eventCount: ownEventCount / 2},
-	"longer fork":  {isFork: true, eventCount: 2 * ownEventCount},
+	"foreign":       {eventCount: 2 * ownEventCount},
+	"fork":          {isFork: true, eventCount: 2 * ownEventCount},
+	"shorter clone": {isClone: true, eventCount: ownEventCount / 2},
+	"longer clone":  {isClone: true, eventCount: 2 * ownEventCount},
 }
 
-// clusterPair is two running clusters with the same member names.
+// clusterPair is two clusters with the same member names.
 type clusterPair struct {
 	own, other testCluster
 	// ownData is the data of each event of own.
@@ -62,8 +59,14 @@ func startClusterPair(t *testing.T, history otherHistory) *clusterPair {
 	if history.isFork {
 		copyDataDirectories(t, ownConfig, otherConfig)
 	}
+	if history.isClone {
+		otherConfig = cloneCluster(t, ownConfig, otherConfig)
+	}
 	pair.other = startPlannedCluster(t, otherConfig)
 	pair.other.appendNumbered("other", history.eventCount)
+	if history.isClone {
+		requireNoError(t, pair.other.Stop())
+	}
 	pair.own = startPlannedCluster(t, ownConfig)
 	pair.appendOwn("own", ownEventCount)
 	// A restart empties the voters' memory, where recent checksums would reveal the fork without a proof.
@@ -73,6 +76,26 @@ func startClusterPair(t *testing.T, history otherHistory) *clusterPair {
 
 func copyDataDirectories(t *testing.T, source, target localcluster.Config) {
 	requireNoError(t, os.CopyFS(filepath.Join(target.Directory, "data"), os.DirFS(filepath.Join(source.Directory, "data"))))
+}
+
+// cloneCluster imitates block-level snapshots of the stopped source, and returns target with its ports.
+func cloneCluster(t *testing.T, source, target localcluster.Config) localcluster.Config {
+	entries, err := os.ReadDir(filepath.Join(source.Directory, "data"))
+	requireNoError(t, err)
+	for _, entry := range entries {
+		cloneDataDirectory(t, filepath.Join(source.Directory, "data", entry.Name()), filepath.Join(target.Directory, "data", entry.Name()))
+	}
+	target.BasePort = source.BasePort
+	return target
+}
+
+// cloneDataDirectory makes a copy that passes the directory check.
+func cloneDataDirectory(t testing.TB, source, target string) {
+	id, _, err := directoryid.Check(source)
+	requireNoError(t, errors.Join(err, os.CopyFS(target, os.DirFS(source))))
+	if id != 0 {
+		requireNoError(t, directoryid.Write(target, id))
+	}
 }
 
 func isReady(status service.Status) bool { return status.IsReady }
@@ -100,7 +123,7 @@ func (p *clusterPair) installOtherDirectory(name string) {
 	requireNoError(t, p.other.Stop())
 	requireNoError(t, p.own.Terminate(name))
 	requireNoError(t, localcluster.EmptyDirectory(target))
-	requireNoError(t, os.CopyFS(target, os.DirFS(p.other.GetMember(name).DataDirectory)))
+	cloneDataDirectory(t, p.other.GetMember(name).DataDirectory, target)
 	requireNoError(t, p.own.Reboot(name))
 }
 
@@ -149,38 +172,4 @@ func (p *clusterPair) waitUntilBothDiscoverLeaders(t *testing.T, name string) {
 			return nil
 		})
 	}
-}
-
-// bridgeGossip merges the two member lists, as a gateway of v0.1.0 with a seed in each cluster does.
-func (p *clusterPair) bridgeGossip(t *testing.T) {
-	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", reserveBasePort(t, 1)))
-	requireNoError(t, err)
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(listener.Addr().(*net.TCPAddr).AddrPort()))
-	requireNoError(t, err)
-	t.Cleanup(func() { socket.Close() })
-	own, other := p.own.GetMember("gateway-1"), p.other.GetMember("gateway-1")
-	clusterID, err := event.ParseClusterID(p.own.waitForStatus(isReady, own.Name).ClusterID)
-	requireNoError(t, err)
-	identity := &transport.Identity{Name: "bridge"}
-	requireNoError(t, identity.AdoptClusterID(clusterID))
-	gossip := gossip.New(gossip.Config{
-		Name: identity.Name, Role: service.RoleGateway, Address: listener.Addr().String(), SeedAddresses: []string{own.Address, other.Address},
-		Socket: socket, Dialer: transport.Dialer{Identity: identity}, Logger: slog.New(slog.DiscardHandler),
-	})
-	t.Cleanup(member.StartComponent(gossip.Run))
-	t.Cleanup(member.StartComponent(func(ctx context.Context) {
-		transport.Serve(ctx, listener, identity, transport.Handlers{transport.ChannelMembership: gossip.ServeConn})
-	}))
-}
-
-// waitUntilListedBy waits until the gossip of observer has the address that name has in c.
-func (c testCluster) waitUntilListedBy(observer localcluster.Member, name string) {
-	c.t.Helper()
-	waitUntil(c.t, func() error {
-		members, err := observer.FetchMembers(c.t.Context())
-		if err == nil && !slices.ContainsFunc(members, func(listed service.Member) bool { return listed.Address == c.GetMember(name).Address }) {
-			return fmt.Errorf("%s lists %+v, expected %s at %s", observer.Name, members, name, c.GetMember(name).Address)
-		}
-		return err
-	})
 }

@@ -69,138 +69,44 @@ func TestFollowerDiscardsCacheOfOtherHistory(t *testing.T) {
 	})
 }
 
-func TestNewMemberJoinsTheClusterOfMostSeeds(t *testing.T) {
-	runWithOtherHistories(t, func(t *testing.T, pair *clusterPair) {
-		pair.own.waitUntilReady()
-		// --join accumulates, so these follow the five voters of own.
-		otherSeeds := []string{"--join", pair.other.GetMember("voter-1").Address + "," + pair.other.GetMember("gateway-1").Address}
-		requireNoError(t, pair.own.RestartWithFlags(otherSeeds, "gateway-1", "follower-1"))
-		for round := range 3 {
-			pair.appendOwn(fmt.Sprint("round-", round), 1)
-			pair.requireOwnHistory("gateway-1", "follower-1")
-			requireNoError(t, pair.own.Restart("gateway-1", "follower-1"))
-		}
-		for _, cluster := range []testCluster{pair.own, pair.other} {
-			cluster.waitUntilReady()
-			members, err := cluster.GetMember("voter-1").FetchMembers(t.Context())
-			requireNoError(t, err)
-			for _, listed := range members {
-				if expected := cluster.GetMember(listed.Name).Address; listed.Address != expected {
-					t.Errorf("%s is listed at %s, expected %s", listed.Name, listed.Address, expected)
-				}
-			}
-		}
-	})
-}
-
-func TestNewMemberWaitsWhileItsSeedsAreTied(t *testing.T) {
+func TestMemberIgnoresAMajorityOfSeedsInAForkWithAHigherTerm(t *testing.T) {
 	t.Parallel()
-	pair := startClusterPair(t, otherHistories["longer fork"])
-	requireNoError(t, pair.own.Terminate("gateway-1"))
-	gateway := pair.own.GetMember("gateway-1")
-	seeds := pair.own.GetMember("follower-1").Address + "," + pair.other.GetMember("follower-1").Address
-	pair.waitUntilBothDiscoverLeaders(t, "follower-1")
-	startProcess(t, []string{gateway.Command[0], "serve", "--role", "gateway", "--name", gateway.Name,
-		"--listen", gateway.Address, "--http-listen", strings.TrimPrefix(gateway.HTTPURL, "http://"), "--join", seeds, "--cluster-id", pair.own.GetClusterID()})
-	waitUntil(t, func() error {
-		status, err := gateway.FetchStatus(t.Context())
-		return errors.Join(err, checkContains(fmt.Sprint(status.Warnings), "follow different leaders"))
-	})
-	requireNoError(t, pair.other.Stop())
-	requireLogData(t, gateway, pair.ownData...)
-}
-
-// The copy's voters gossip with the original's, and win some of their names.
-func TestRunningForkWithHigherTermCapturesNoMember(t *testing.T) {
-	t.Parallel()
-	pair := startClusterPair(t, otherHistories["longer fork"])
+	pair := startClusterPair(t, otherHistories["fork"])
+	pair.own.waitUntilReady()
 	getTerm := func(cluster testCluster) event.Term {
 		status, err := cluster.WaitForLeader(newWaitContext(t))
 		requireNoError(t, err)
 		return status.Term
 	}
-	for getTerm(pair.other) <= getTerm(pair.own)+2 {
+	for getTerm(pair.other) <= getTerm(pair.own) {
 		pair.other.runCommand("transfer-leader")
 	}
-	pair.bridgeGossip(t)
-	for _, name := range pair.own.ListMembers().FilterByRole(service.RoleVoter).ListNames() {
-		// The copy's process takes the name in gossip meanwhile, and keeps it.
-		requireNoError(t, pair.own.Terminate(name))
-		pair.other.waitUntilListedBy(pair.own.GetMember("gateway-1"), name)
-		requireNoError(t, pair.own.Restart(name))
-		pair.own.waitForStatus(isReady, name)
-		pair.appendOwn("after-"+name, 1)
-	}
-	pair.requireOwnHistory("gateway-1", "follower-1", "voter-1")
+	// --join accumulates, so these seven follow the five voters of own.
+	otherSeeds := []string{"--join", strings.Join(pair.other.ListMembers().ListAddresses(), ",")}
+	requireNoError(t, pair.own.RestartWithFlags(otherSeeds, "gateway-1", "follower-1"))
+	pair.appendOwn("later", 1)
+	pair.requireOwnHistory("gateway-1", "follower-1")
 
-	// Without a leader, members report the addresses that only gossip lists, and do not dial them.
-	voters := pair.own.ListMembers().FilterByRole(service.RoleVoter).ListNames()
-	requireNoError(t, pair.own.Kill(voters...))
-	for _, name := range voters {
-		warning := fmt.Sprintf("gossip lists %s at %s, which no voter and no address in --join confirms", name, pair.other.GetMember(name).Address)
-		pair.own.waitForStatus(hasWarning(warning), "gateway-1")
-	}
+	voters := pair.own.listVoterNames()
+	requireNoError(t, errors.Join(pair.own.Kill(voters...), pair.own.Restart("gateway-1", "follower-1")))
+	pair.own.waitForStatus(hasWarning("is in cluster "+pair.other.GetClusterID()), "gateway-1", "follower-1")
+	pair.own.waitForRefusal("gateway-1")
 	requireNoError(t, pair.own.Restart(voters...))
 	pair.appendOwn("after-outage", 1)
-	requireNoError(t, pair.own.Wipe("follower-1", "gateway-1", "voter-3"))
-	pair.appendOwn("after-wipe", 1)
-	pair.requireOwnHistory("gateway-1", "follower-1", "voter-3")
-}
-
-// Most addresses in --join of follower-1 lead to the copy, and it is the parent of the others.
-func TestFollowerOfACopySpreadsNoFork(t *testing.T) {
-	t.Parallel()
-	ownConfig, otherConfig := planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 3, GatewayCount: 1}), planCluster(t, localcluster.Config{VoterCount: 3, GatewayCount: 1})
-	own := startPlannedCluster(t, ownConfig)
-	var otherSeeds []string
-	for index := range otherConfig.CountMembers() {
-		otherSeeds = append(otherSeeds, fmt.Sprint("--join=127.0.0.1:", otherConfig.BasePort+2*index))
-	}
-	requireNoError(t, own.RestartWithFlags(otherSeeds, "follower-1"))
-	// Restarted followers select their parent at once.
-	own.waitUntilReady()
-	requireNoError(t, own.Restart("follower-2", "follower-3"))
-	own.waitUntilReady()
-	ownData := own.appendNumbered("shared", sharedEventCount)
-	requireLogData(t, own.GetMember("follower-3"), ownData...)
-	voters := own.ListMembers().FilterByRole(service.RoleVoter).ListNames()
-	requireNoError(t, own.Terminate(voters...))
-	for _, name := range voters {
-		requireNoError(t, os.CopyFS(filepath.Join(otherConfig.Directory, "data", name), os.DirFS(own.GetMember(name).DataDirectory)))
-	}
-	other := startPlannedCluster(t, otherConfig)
-	other.appendNumbered("other", 2)
-	own.waitForStatus(func(status service.Status) bool { return status.EndOffset == sharedEventCount+2 }, "follower-1")
-	for _, name := range []string{"follower-2", "follower-3"} {
-		// The read fails or is empty, because its cluster has no leader.
-		page, _ := own.GetMember(name).SendRequest(t.Context(), "GET", fmt.Sprintf("/v1/events?from=%d&consistency=follower&wait=1s", sharedEventCount), nil)
-		if strings.Contains(string(page), "other-0") {
-			t.Fatalf("%s served an event of the copy: %s", name, page)
-		}
-	}
-	requireNoError(t, other.Stop())
-	requireNoError(t, own.Restart(voters...))
-	ownData = append(ownData, own.appendNumbered("own", 3)...)
-	for _, name := range []string{"follower-2", "follower-3"} {
-		requireLogData(t, own.GetMember(name), ownData...)
-	}
-	// The other voters suffice for the appends, so voter-1 may not listen yet.
-	own.waitForStatus(func(service.Status) bool { return true }, "voter-1")
-	// Gossip still lists follower-1, and each new client selects a random follower.
-	for range 20 {
-		reader, err := client.New(client.Config{Servers: []string{own.GetMember("voter-1").Address}})
+	pair.requireOwnHistory("gateway-1", "follower-1")
+	for _, cluster := range []testCluster{pair.own, pair.other} {
+		cluster.waitUntilReady()
+		members, err := cluster.GetMember("voter-1").FetchMembers(t.Context())
 		requireNoError(t, err)
-		for record, err := range reader.Tail(newWaitContext(t), sharedEventCount) {
-			if requireNoError(t, err); record.RequestID != "own-0" {
-				t.Fatalf("a client of voter-1 read %q, expected own-0", record.RequestID)
+		for _, listed := range members {
+			if expected := cluster.GetMember(listed.Name).Address; listed.Address != expected {
+				t.Errorf("%s is listed at %s, expected %s", listed.Name, listed.Address, expected)
 			}
-			break
 		}
-		reader.Close()
 	}
 }
 
-// Until its last voter has started, a copy's incarnations have the original's addresses.
+// Until its fork, a copy's incarnations have the original's addresses.
 func TestCopyWithLateVoterForwardsNothingToOriginal(t *testing.T) {
 	t.Parallel()
 	layout := localcluster.Config{VoterCount: 5, GatewayCount: 1}
@@ -228,6 +134,7 @@ func TestCopyWithLateVoterForwardsNothingToOriginal(t *testing.T) {
 		}
 	}
 	requireNoError(t, copied.Restart(voters[4]))
+	requireNoError(t, copied.ForkCluster(newWaitContext(t)))
 	copied.waitForStatus(isReady, voters...)
 	for _, name := range voters {
 		requireStatusCode(t, postEvent(t, copied.GetMember(name), name), http.StatusCreated)
@@ -238,7 +145,7 @@ func TestCopyWithLateVoterForwardsNothingToOriginal(t *testing.T) {
 
 func TestClientDoesNotMoveToRunningFork(t *testing.T) {
 	t.Parallel()
-	pair := startClusterPair(t, otherHistories["longer fork"])
+	pair := startClusterPair(t, otherHistories["fork"])
 	pair.waitUntilBothDiscoverLeaders(t, "gateway-1")
 	servers := []string{pair.own.GetMember("gateway-1").Address, pair.other.GetMember("gateway-1").Address, pair.own.GetMember("voter-1").Address}
 	producer := connectClient(t, client.Config{Servers: servers, DisableDiscovery: true})
@@ -305,10 +212,11 @@ func TestEmptyVoterCopiesNoCheckpointOfFork(t *testing.T) {
 	pair := &clusterPair{own: startPlannedCluster(t, ownConfig)}
 	pair.own.archiveEvent("shared")
 	requireNoError(t, pair.own.Stop())
-	copyDataDirectories(t, ownConfig, otherConfig)
+	otherConfig = cloneCluster(t, ownConfig, otherConfig)
 	requireNoError(t, os.CopyFS(otherConfig.Archive.Location, os.DirFS(ownConfig.Archive.Location)))
 	pair.other = startPlannedCluster(t, otherConfig)
 	pair.other.archiveEvent("other")
+	requireNoError(t, pair.other.Stop())
 	pair.own = startPlannedCluster(t, ownConfig)
 	ownOffset := pair.own.archiveEvent("own")
 

@@ -26,6 +26,9 @@ func TestCopyOfADevDirectoryRunsApartFromTheOriginal(t *testing.T) {
 	dev, copiedMembers := copied.startReadyDev()
 	requireStatusCode(t, postEvent(t, copiedMembers[9], "copy"), http.StatusCreated)
 	requireLogData(t, copiedMembers[5], "shared", "copy")
+	if slices.Equal(members[9].Command[len(members[9].Command)-2:], copiedMembers[9].Command[len(members[9].Command)-2:]) {
+		t.Errorf("both gateways' commands end as in %q, expected different values of --cluster-id", members[9].Command)
+	}
 	dev.sendSignal(syscall.SIGTERM)
 	dev.waitForExit(0, "")
 	requireStatusCode(t, postEvent(t, members[9], "last"), http.StatusCreated)
