@@ -23,7 +23,7 @@ def check_tail_returns_acknowledged_event():
         leader = copy.find_leader()
         stop_members([leader, *[voter for voter in copy.voters if voter is not leader][:2]])
     time.sleep(4)
-    result = json.loads(run_required("bin/append_then_tail", test_follower.address, gateway.address))
+    result = json.loads(run_required("bin/append_then_tail", cluster.id, test_follower.address, gateway.address))
     expect(result.get("request_id", "payment") == "payment",
            f"the client's append 'payment' was acknowledged at offset {result['offset']}, where its tail returns {result.get('request_id')}")
     return f"the tail returned {result}"
