@@ -33,7 +33,8 @@ func (s *script) runClone(schedule func()) (clones []*vfs.Memory) {
 }
 
 // runDrill returns clones in which E has led a late term, and D has its first batch too.
-// The original then commits an event, and its incarnations overtake the clone's. All voters end without power.
+// The original then commits a batch, which no disk records as committed,
+// and its incarnations overtake the clone's. All voters end without power.
 func (s *script) runDrill(prepare func()) []*vfs.Memory {
 	clones := s.runClone(func() {
 		s.allowCandidates()
@@ -54,7 +55,6 @@ func (s *script) runDrill(prepare func()) []*vfs.Memory {
 	s.waitForVerification(s.voters...)
 	s.electLeader(s.a)
 	s.allowCandidates()
-	s.commitAppend("after-the-drill")
 	for range 3 {
 		applyToEach((*voter).rebootHost, s.voters...)
 		s.waitForVerification(s.voters...)
@@ -62,16 +62,6 @@ func (s *script) runDrill(prepare func()) []*vfs.Memory {
 	applyToEach((*voter).cutPower, s.voters...)
 	s.allowAllCandidates()
 	return clones
-}
-
-// ignoreCommitPositions hides the contradiction between the logs, so that only the epoch protects the original.
-func (s *script) ignoreCommitPositions() {
-	s.holdMatching(func(sent envelope) bool {
-		if sent.receiver.disk.setAside != nil {
-			sent.Commit = sent.receiver.summary.Commit
-		}
-		return false
-	})
 }
 
 func TestDirectoryOfACloneIsDeniedAfterAPowerCut(t *testing.T) {
@@ -85,7 +75,6 @@ func TestDirectoryOfACloneIsDeniedAfterAPowerCut(t *testing.T) {
 				clones := s.runDrill(func() {})
 				s.e.misplaceDirectory(clones[s.e.id])
 				prepare(s, clones)
-				s.ignoreCommitPositions()
 				s.startAll()
 				s.expectNoElection()
 				s.expectWaitReason(s.e, raft.WaitReasonClonedDirectory)
@@ -100,7 +89,6 @@ func TestDirectoryOfACloneIsDeniedAfterAPowerCut(t *testing.T) {
 func TestAttestationDoesNotConfirmTheEpochOfAClone(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.e.misplaceDirectory(s.runDrill(func() {})[s.e.id])
-		s.ignoreCommitPositions()
 		s.startAll()
 		s.e.replica.AttestIntact()
 		s.expectNoElection()
@@ -118,7 +106,6 @@ func TestVoterThatJoinsACloneLaterHasItsEpoch(t *testing.T) {
 			replies.stopCollecting()
 		})
 		s.e.misplaceDirectory(clones[s.e.id])
-		s.ignoreCommitPositions()
 		s.startAll()
 		s.expectNoElection()
 		s.expectWaitReason(s.e, raft.WaitReasonClonedDirectory)
@@ -129,7 +116,6 @@ func TestVoterThatJoinsACloneLaterHasItsEpoch(t *testing.T) {
 func TestWitnessesMustRunAtOneMoment(t *testing.T) {
 	runScript(t, func(s *script) {
 		clones := s.runDrill(func() {})
-		s.ignoreCommitPositions()
 		s.e.misplaceDirectory(clones[s.e.id])
 		s.e.start()
 		var replies []*messageFilter
@@ -215,7 +201,6 @@ func TestDeniedLogThatIsAheadKeepsItsEpoch(t *testing.T) {
 		s.runFor(settleDelay)
 		s.e.misplaceDirectory(clones[s.e.id])
 		s.e.disk.isCatchUpStalled = true
-		s.ignoreCommitPositions()
 		s.e.start()
 		s.runFor(observationPeriod)
 		s.expectWaitReason(s.e, raft.WaitReasonClonedDirectory)

@@ -104,7 +104,9 @@ func TestMarkerDoesNotCoverStateThatAnotherHostWrote(t *testing.T) {
 		s.waitUntil("B leads", s.b.isLeading)
 
 		s.holdMessages(raft.KindIncarnationQueryReply, anyVoter, s.c)
+		address := s.c.address
 		s.c.moveVolume(false)
+		s.c.address = address // Its DNS name follows it.
 		s.c.rollBackDisk()
 		s.c.start()
 		s.runFor(recoveryDelay)
