@@ -130,7 +130,7 @@ func (a *assigner) advanceRequest(request service.AssignRequest) (progress servi
 		request.Address, request.Name = cmp.Or(request.Address, current.Address), cmp.Or(request.Name, current.Name)
 		request.Zone = cmp.Or(request.Zone, current.Zone)
 		switch state := c.replica.GetSlotState(slot); {
-		case !c.isTableCurrentLocked():
+		case !c.isTableCurrentLocked(slot):
 			progress = service.AssignProgress{State: service.AssignWaiting, Detail: c.describeMissingRecordsLocked(slot)}
 		case current.Address != request.Address || current.Name != request.Name || current.Zone != request.Zone:
 			progress, err = a.inviteLocked(now, request, current)
@@ -146,9 +146,10 @@ func (a *assigner) advanceRequest(request service.AssignRequest) (progress servi
 	return progress, err
 }
 
-// isTableCurrentLocked reports whether some record exists, and this voter has read the name of every generation that has one.
-func (c *consensus) isTableCurrentLocked() bool {
-	return c.mesh.table.slots[c.self].Version != 0 && !c.state.IsBehind()
+// isTableCurrentLocked reports whether the first records exist, and this voter has read that of the slot's generation.
+func (c *consensus) isTableCurrentLocked(slot raft.VoterID) bool {
+	slots := c.mesh.table.slots
+	return slots[c.self].Version != 0 && (slots[slot].Version == 0 || slots[slot].Generation >= uint32(c.replica.GetSlotState(slot).Generation))
 }
 
 func (c *consensus) describeMissingRecordsLocked(slot raft.VoterID) string {
@@ -182,7 +183,7 @@ func (a *assigner) inviteLocked(now clock.Instant, request service.AssignRequest
 	switch {
 	case errors.Is(invited.dialError, problem.InvalidRequest) || plan.State == raft.AssignmentRefused:
 		a.endInvitationsLocked(func(i *invitation) bool { return i == invited })
-		return progress, cmp.Or(invited.dialError, error(problem.Errorf(problem.InvalidRequest, "%s", progress.Detail)))
+		return progress, cmp.Or(invited.dialError, problem.Errorf(problem.InvalidRequest, "%s", progress.Detail))
 	case plan.State == raft.AssignmentAwaitsLearner && invited.dialError != nil:
 		progress.Detail = "the leader cannot reach a voter at " + request.Address + ": " + invited.dialError.Error()
 	case plan.State == raft.AssignmentCopying:

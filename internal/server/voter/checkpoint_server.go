@@ -21,9 +21,7 @@ import (
 //	kind        request                               reply
 //	frameRange  the receiver's end offset uvarint     base index uvarint | stored index uvarint | gap bytes uvarint | is catching up bool
 //	frameOpen   empty                                 voterstore.Checkpoint
-//	frameRead   file index uvarint | offset uvarint   must pause bool | the file's next checkpointChunkBytes, or its rest
-//
-// Only v0.1.0 sets or obeys "must pause". A later source delays its replies instead.
+//	frameRead   file index uvarint | offset uvarint   0 u8 | the file's next checkpointChunkBytes, or its rest
 const (
 	frameRange transport.Kind = iota + 1
 	frameOpen

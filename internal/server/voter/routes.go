@@ -49,14 +49,9 @@ func (m *mesh) getAssignedNameLocked(slot raft.VoterID) string {
 }
 
 // isRenamedLocked reports whether this process has another name than its slot.
-func (m *mesh) isRenamedLocked() bool { return m.findOtherNameLocked() != "" }
-
-// findOtherNameLocked returns the name of this process's slot if that differs from --name, and otherwise "".
-func (m *mesh) findOtherNameLocked() string {
-	if name := m.getAssignedNameLocked(m.self); name != m.host.Config.Name {
-		return name
-	}
-	return ""
+func (m *mesh) isRenamedLocked() bool {
+	name := m.getAssignedNameLocked(m.self)
+	return name != "" && name != m.host.Config.Name
 }
 
 // isSlotProcessLocked reports whether peer has the address and name of slot, as far as this voter knows them.
@@ -110,8 +105,6 @@ func (m *mesh) refreshRoutesLocked() {
 				route.outbound, route.inbound = nil, nil
 			}
 		}
-	}
-	for slot := range raft.VoterID(m.consensus.voterCount) {
 		if route := &m.peers[slot][laneControl]; route.outbound != nil && m.mayBeStaleLocked(slot, route) {
 			route.outbound.Abort()
 		}

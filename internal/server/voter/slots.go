@@ -69,7 +69,7 @@ func findPlacement(config member.Config, stated *slotPlacement) (slotPlacement, 
 func (p *slotPlacement) checkFlags(config member.Config) error {
 	names := p.table.slots.ListNames()
 	hasKnownName := slices.ContainsFunc(config.Voters, func(voter service.Endpoint) bool { return p.findSlot(voter.Name) != raft.NoVoter })
-	switch slot := p.findSlot(config.Name); {
+	switch slot := raft.VoterID(p.table.slots.FindSlot(config.Name)); {
 	case slot != p.self && (slot != raft.NoVoter || len(names) == 1):
 		return fmt.Errorf("data directory %s belongs to voter %q, not to %q; check --name and --data-dir", config.DataDirectory, names[p.self], config.Name)
 	case len(config.Voters) != len(names) || !hasKnownName:

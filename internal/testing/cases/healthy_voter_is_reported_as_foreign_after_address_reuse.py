@@ -4,17 +4,13 @@ and two of them are restarted repeatedly.
 Expected: no voter warns that the healthy voter-1 is not part of the cluster. CONTROL=1 gives the gateway an unused address."""
 import time
 
-from harness import IS_CONTROL, Cluster, allocate_ip, are_ready, expect, list_states, list_warnings, poll_until, run_case, start_members, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, are_ready, expect, list_states, list_warnings, poll_until, run_case, start_members, stop_members, wait_until
 
 
 def check_no_false_warning():
     cluster = Cluster().start_until_ready()
-    moved, *others = cluster.voters
-    stop_members([moved])
-    former_ip, moved.ip = moved.ip, allocate_ip()
-    moved.replace_runtime_directory()
-    moved.start_process()
-    wait_until(moved.is_ready, "the moved voter")
+    former_ip, others = cluster.voters[0].ip, cluster.voters[1:]
+    moved = cluster.move_voter(cluster.voters[0])
     gateway = cluster.add_member("gateway")
     gateway.ip = gateway.ip if IS_CONTROL else former_ip
     gateway.start_process()

@@ -46,7 +46,6 @@ type Consensus struct {
 // Effects is the work that an input left for the driver.
 type Effects struct {
 	raft.Effects
-	// Probes go only to voters that speak wire.Version2.
 	Probes []slowleader.Probe
 	// Previous is the Summary before the input.
 	Previous raft.Summary
