@@ -172,7 +172,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 		case received := <-results:
 			if err = received.err; err == nil {
 				hasReceivedPage = true
-				err = t.deliverPage(current, received.page)
+				err = t.deliverPage(received.page)
 			}
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -184,7 +184,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 	return err
 }
 
-func (t *tail) deliverPage(current *session, received tailPage) error {
+func (t *tail) deliverPage(received tailPage) error {
 	// A gateway that has never had a reader may know no offset, and then sends idle pages also at offset 0.
 	if received.NextOffset > 0 && received.NextOffset <= received.EndOffset {
 		t.archiveDeadline = time.Time{}

@@ -26,7 +26,9 @@ func TestVoterOfACopyIsRefusedAlthoughItCannotReadItsArchivedBatches(t *testing.
 
 	pair.installOtherDirectory("voter-1")
 	// The voter's peers either deny its epoch first, or have it recover as a learner, which then finds the conflict.
-	pair.own.waitForStatus(func(s service.Status) bool { return hasWarning("has run in a clone")(s) || hasWarning("holds another history")(s) }, "voter-1")
+	pair.own.waitForStatus(func(s service.Status) bool {
+		return hasWarning("has run in a clone")(s) || hasWarning("holds another history")(s)
+	}, "voter-1")
 	pair.own.appendFiller(1)
 	cloned := pair.own.GetMember("voter-1")
 	if reply := sendHTTP(t, http.MethodGet, cloned.HTTPURL+"/v1/events/32?consistency=follower", "", ""); reply.StatusCode == http.StatusOK {
