@@ -46,7 +46,9 @@ A voter's uplink uses the same fact. It dials only a process that is mutually ac
 With that rule a stale address is harmless, so the addresses moved from the runtime directory to the data directory, and lost their expiry.
 Dialing them at once had one more flaw: a clone and its original can each hold the other's address, and would then accept each other although DNS works.
 The first lookup therefore has 250 ms before stored addresses are used. A connection whose peer never dials back is also replaced once the name has moved.
-With a silent name server, three restarted voters acknowledge an append after 4 s; before, they had none within 20 s. Most of that is the timeouts for the host name in `--listen`.
+With a silent name server, three restarted voters acknowledge an append after about 5 s; before, they had none within 20 s.
+Most of that is the timeout for a host name in `--listen`. At first that timeout was 1 s and final, and `slow_dns_binds_former_address` then bound a former address.
+It is now 3 s, and a later answer with another address restarts the voter within its process.
 
 ## Slots after a rename
 

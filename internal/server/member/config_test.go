@@ -2,7 +2,6 @@ package member
 
 import (
 	"log/slog"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -68,7 +67,7 @@ func TestListenersOffLoopbackNeedCredentials(t *testing.T) {
 		_, err := Open(config)
 		requireErrorText(t, err, "quorlog init")
 	}
-	if _, err := resolveListenAddress("--listen", native.ListenAddress, true, map[string]netip.AddrPort{}); err != nil {
+	if _, err := resolveListenAddress("--listen", native.ListenAddress, true, newListenAddresses(nil)); err != nil {
 		t.Errorf("with credentials: %v", err)
 	}
 }

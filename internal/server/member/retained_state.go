@@ -26,10 +26,9 @@ const (
 // RetainedState is what a process keeps from one Open to the next, because DNS may be down or the credentials invalid by then.
 // The zero value is ready. Only one Host may use it at a time.
 type RetainedState struct {
-	credentials *credentials.Member
-	resolver    *transport.Resolver
-	// listenAddresses maps each flag's listen address to its last resolution.
-	listenAddresses map[string]netip.AddrPort
+	credentials     *credentials.Member
+	resolver        *transport.Resolver
+	listenAddresses *listenAddresses
 }
 
 // resolvedAddresses is the payload of a checksummed file in a voter's data directory. A stale address is harmless,
@@ -50,9 +49,7 @@ func (c Config) getRetainedState() *RetainedState {
 	if state.resolver == nil {
 		stored := c.loadResolvedAddresses()
 		state.resolver = &transport.Resolver{System: c.SystemResolver, StoredIPs: stored.Hosts}
-		if state.listenAddresses = stored.ListenAddresses; state.listenAddresses == nil {
-			state.listenAddresses = map[string]netip.AddrPort{}
-		}
+		state.listenAddresses = newListenAddresses(stored.ListenAddresses)
 	}
 	return state
 }
@@ -77,10 +74,12 @@ func (c Config) loadResolvedAddresses() (stored resolvedAddresses) {
 }
 
 // storeResolvedAddresses keeps the file current until ctx ends. It writes none if no voter has a host name.
-func (h *Host) storeResolvedAddresses(ctx context.Context, listenAddresses map[string]netip.AddrPort) {
+func (h *Host) storeResolvedAddresses(ctx context.Context) {
 	storedPayload, _ := vfs.ReadChecksummedFile(vfs.OS, h.Config.getResolvedAddressesPath()) // An unreadable file is replaced.
 	for hasWarned := false; notify.Sleep(ctx, addressStoreInterval); {
-		current := resolvedAddresses{Version: resolvedAddressesVersion, Hosts: map[string][]netip.Addr{}, ListenAddresses: listenAddresses}
+		current := resolvedAddresses{
+			Version: resolvedAddressesVersion, Hosts: map[string][]netip.Addr{}, ListenAddresses: h.Config.Retained.listenAddresses.listResolved(),
+		}
 		for _, voter := range slices.Concat(h.Config.Voters, h.Uplink.ListVoters(), []service.Endpoint{{Address: h.Config.AdvertiseAddress}}) {
 			host, _, _ := net.SplitHostPort(voter.Address)
 			if _, err := netip.ParseAddr(host); err == nil {

@@ -67,7 +67,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	defer h.startNamePrefetcher()()
 	if h.Config.Role == service.RoleVoter {
 		// Serve does not wait for it, because the disk may be stalled.
-		go h.storeResolvedAddresses(ctx, maps.Clone(h.Config.Retained.listenAddresses))
+		go h.storeResolvedAddresses(ctx)
 	}
 	defer StartComponent(h.Uplink.Run)()
 	defer StartComponent(h.runGossip)()

@@ -41,7 +41,10 @@ const (
 const addressStoreInterval = 500 * time.Millisecond
 
 // listenLookupTimeout is how long a member with a stored listen address waits for the name server.
-const listenLookupTimeout = time.Second
+const listenLookupTimeout = 3 * time.Second
+
+// loopbackLookupTimeout bounds a lookup that only selects how the heap is prepared.
+const loopbackLookupTimeout = time.Second
 
 // seedUpdateInterval bounds how long a voter at a new address stays unknown to gossip.
 const seedUpdateInterval = 250 * time.Millisecond

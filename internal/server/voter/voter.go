@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -43,6 +44,8 @@ func Run(ctx context.Context, config member.Config) error {
 		}
 	}
 }
+
+var errListenChanged = fmt.Errorf("%w at the new IP address of its host name", service.ErrRestarting)
 
 // restartState is what a process keeps when it starts its voter again.
 type restartState struct {
@@ -96,6 +99,11 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	serving, stopServing := context.WithCancelCause(context.Background())
 	defer stopServing(nil)
 	c.mesh.restart = stopServing
+	go func() {
+		if host.WaitForListenChange(serving) {
+			stopServing(errListenChanged)
+		}
+	}()
 	defer context.AfterFunc(ctx, func() {
 		c.transferBeforeStop(serving)
 		c.tieredLog.waitForSuccessor(serving)

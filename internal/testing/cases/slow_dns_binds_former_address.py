@@ -1,12 +1,13 @@
 #!/usr/bin/env -S python3 -B
 """Steps: voters have their host names in --listen. The first name server in resolv.conf is down, so each lookup is answered by the second after 2 s.
 One machine gets a second IP address, its DNS record changes to it, and its voter is restarted.
-Expected: it listens on the address that its name now has. CONTROL=1 has no dead name server."""
+Expected: it listens on the address that its name now has. With lookups of 5 s, it starts at the stored address, and moves when the answer arrives.
+CONTROL=1 has no dead name server."""
 import signal
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, Cluster, NameServer, Server, allocate_ip, drop_packets, expect, run_case, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, NameServer, Server, allocate_ip, drop_packets, expect, poll_until, run_case, stop_members, wait_until
 
 
 def check_voter_binds_current_address():
@@ -25,6 +26,11 @@ def check_voter_binds_current_address():
     voter.start_process()
     wait_until(lambda: voter.is_ready() or new_server.is_ready(), "the voter to be ready at either address")
     expect(not voter.is_ready(), f"the voter is ready at {voter.ip}, but its name has {new_server.ip}")
+    Path("resolv.conf").write_text(Path("resolv.conf").read_text().replace("timeout:2", "timeout:5"))
+    name_server.ips[f"{voter.name}.{cluster.domain}"] = voter.ip
+    stop_members([voter], signal.SIGTERM)
+    voter.start_process()
+    expect(poll_until(voter.is_ready, 25), f"with lookups of 5 s, the voter is not ready at {voter.ip}")
     return "the voter listens on its new address"
 
 
