@@ -32,6 +32,7 @@ func (s *server) findRequestedTopics(ctx context.Context, received *request, bod
 	defer cancel()
 	filter, isAnswered := s.newPartitionFilter(received), map[topicID]bool{}
 	mayCreate := (body.AllowAutoTopicCreation || body.Version < minCreationFlagVersion) && received.grant.HasScope(auth.ScopeAppend)
+	var missingIndexes []int
 	for _, current := range body.Topics {
 		found := requestedTopic{id: current.TopicID}
 		isNamed := current.Topic != nil && (*current.Topic != "" || found.id == topicID{})
@@ -42,32 +43,35 @@ func (s *server) findRequestedTopics(ctx context.Context, received *request, bod
 			continue
 		}
 		if isAnswered[found.id] = true; isNamed {
-			found = s.findNamedTopic(ctx, filter, *current.Topic, mayCreate)
+			found.Topic, found.err = filter.admitTopic(ctx, *current.Topic)
+			found.Name = *current.Topic
+			if mayCreate && errors.Is(found.err, kerr.UnknownTopicOrPartition) && !event.IsReservedTopic(found.Name) {
+				missingIndexes = append(missingIndexes, len(topics))
+			}
 		} else if name, err := filter.findTopicName(ctx, found.id); err != nil {
 			found.err = err
 		} else if found.err = received.authorizeTopic(name); found.err == nil {
-			found = s.findNamedTopic(ctx, filter, name, false)
+			found.Topic, found.err = filter.admitTopic(ctx, name)
 		}
-		// Such a client asks one of the listed brokers for a topic that the response omits.
-		isUnavailable := metadataErrors.getCode(found.err) == kerr.LeaderNotAvailable.Code && !s.Backend.GetStatus().HasQuorum
-		if isUnavailable && (received.quirks.has(quirkTakesOnlyBrokers) || received.quirks.has(quirkRetriesSameBroker) && s.confirmPartition()) {
-			received.hasStaleTopics = true
-			continue
+		if isNamed && found.err != nil {
+			found.id = topicID{}
 		}
 		topics = append(topics, found)
 	}
-	return topics
-}
-
-func (s *server) findNamedTopic(ctx context.Context, filter *partitionFilter, name string, mayCreate bool) requestedTopic {
-	found, err := filter.admitTopic(ctx, name)
-	if errors.Is(err, kerr.UnknownTopicOrPartition) && mayCreate && !event.IsReservedTopic(name) {
-		found, err = s.Backend.ResolveTopic(ctx, name)
-	}
-	if err != nil {
-		return requestedTopic{Topic: service.Topic{Name: name}, err: err}
-	}
-	return requestedTopic{Topic: found, id: getTopicID(name)}
+	callConcurrently(missingIndexes, func(index int) {
+		created, err := s.Backend.ResolveTopic(ctx, topics[index].Name)
+		topics[index].err = err
+		if err == nil {
+			topics[index].Topic = created
+		}
+	})
+	return slices.DeleteFunc(topics, func(found requestedTopic) bool {
+		// Such a client asks one of the listed brokers for a topic that the response omits.
+		isUnavailable := metadataErrors.getCode(found.err) == kerr.LeaderNotAvailable.Code && !s.Backend.GetStatus().HasQuorum
+		isOmitted := isUnavailable && (received.quirks.has(quirkTakesOnlyBrokers) || received.quirks.has(quirkRetriesSameBroker) && s.confirmPartition())
+		received.hasStaleTopics = received.hasStaleTopics || isOmitted
+		return isOmitted
+	})
 }
 
 // listTopics returns those that the token may use. Without a quorum it returns the last list, for redirectClient.

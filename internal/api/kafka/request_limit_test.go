@@ -174,3 +174,16 @@ func TestOnlyABrokenConnectionWithoutAcksCausesAWarning(t *testing.T) {
 		}
 	}
 }
+
+func TestOneMetadataCreatesManyTopics(t *testing.T) {
+	body := &kmsg.MetadataRequest{AllowAutoTopicCreation: true}
+	for number := range 200 {
+		body.Topics = append(body.Topics, kmsg.MetadataRequestTopic{Topic: new(fmt.Sprint("depot-", number))})
+	}
+	topics := dialNewServer(t, newConfig(servicetest.NewLog())).roundTrip(body).(*kmsg.MetadataResponse).Topics
+	for i, requested := range body.Topics {
+		if found := topics[i]; *found.Topic != *requested.Topic || found.TopicID != getTopicID(*found.Topic) || len(found.Partitions) != service.DefaultPartitionCount {
+			t.Fatalf("%s got %+v", *requested.Topic, found)
+		}
+	}
+}

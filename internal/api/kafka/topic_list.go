@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -22,23 +23,30 @@ func newTopicList(registry service.TopicRegistry) *topicList {
 	return list
 }
 
-func (l *topicList) storeTopics(topics []service.Topic) {
+func (l *topicList) storeTopics(topics []service.Topic) map[topicID]service.Topic {
 	topicsByID := make(map[topicID]service.Topic, len(topics))
 	for _, listed := range topics {
 		topicsByID[getTopicID(listed.Name)] = listed
 	}
 	l.topicsByID.Store(&topicsByID)
+	return topicsByID
 }
 
 func (l *topicList) refreshTopics(ctx context.Context) error {
+	_, err := l.loadTopics(ctx)
+	return err
+}
+
+// loadTopics is refreshTopics that returns its own list, which a concurrent call may replace by an earlier one.
+func (l *topicList) loadTopics(ctx context.Context) (map[topicID]service.Topic, error) {
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
 	// The list serves all clients, so the registry must not apply this one's limit.
 	topics, err := l.registry.ListTopics(auth.WithoutGrant(ctx))
-	if err == nil {
-		l.storeTopics(topics)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return l.storeTopics(topics), nil
 }
 
 func (l *topicList) getTopicsByID() map[topicID]service.Topic { return *l.topicsByID.Load() }
@@ -47,13 +55,19 @@ func (l *topicList) getTopicsByID() map[topicID]service.Topic { return *l.topics
 type topicLookup struct {
 	list          *topicList
 	unlistedCount int
+	// loaded, unless nil, has every topic that existed when the request arrived.
+	loaded map[topicID]service.Topic
 }
 
 // findTopic is service.TopicRegistry.GetTopic, which caches the listed topics.
 func (l *topicLookup) findTopic(ctx context.Context, name string) (service.Topic, error) {
-	if _, isListed := l.list.getTopicsByID()[getTopicID(name)]; !isListed {
+	id := getTopicID(name)
+	if _, isListed := l.list.getTopicsByID()[id]; !isListed {
 		if l.unlistedCount++; l.unlistedCount == maxSingleTopicLookups {
-			_ = l.list.refreshTopics(ctx) // GetTopic reports a lack of quorum.
+			l.loaded, _ = l.list.loadTopics(ctx) // GetTopic reports a lack of quorum.
+		}
+		if _, exists := l.loaded[id]; l.loaded != nil && !exists {
+			return service.Topic{}, problem.NotFound
 		}
 	}
 	return l.list.registry.GetTopic(ctx, name)
