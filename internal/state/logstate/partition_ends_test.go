@@ -168,3 +168,13 @@ func BenchmarkApplyPartitionSummary(b *testing.B) {
 		}
 	}
 }
+
+func TestEventRegistersNoReservedTopicFromLevel4(t *testing.T) {
+	m := newTestMachine(t)
+	m.commitEvents("__transaction_state")
+	m.commitDraft(event.UnencodedBatch{FeatureLevel: wire.FeatureLevel4})
+	m.commitEvents("__consumer_offsets")
+	if entries := m.List(TopicPrefix); len(entries) != 1 || entries[0].Key != TopicPrefix+"__transaction_state" {
+		t.Errorf("the topics are %+v, expected only the one that voters of level 3 register too", entries)
+	}
+}

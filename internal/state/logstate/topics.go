@@ -42,7 +42,10 @@ func DecodeTopic(entry service.StateEntry) (service.Topic, error) {
 // registerTopics creates the topics whose first event is in batch, while fewer than event.MaxAutomaticTopics exist.
 func (m *Machine) registerTopics(batch event.Batch) {
 	for name := range batch.IterateTopics {
-		if _, exists := m.entries[TopicPrefix+name]; exists || m.featureLevel >= wire.FeatureLevel4 && event.IsReservedTopic(name) {
+		if m.featureLevel >= wire.FeatureLevel4 && event.IsReservedTopic(name) {
+			continue
+		}
+		if _, exists := m.entries[TopicPrefix+name]; exists {
 			continue
 		}
 		if m.usages[findNamespace(TopicPrefix)].keyCount >= event.MaxAutomaticTopics {
