@@ -50,7 +50,7 @@ The generator sent up to 1.8 s late, because 3 to 5 million refusals saturated i
 | New | 79, 67, 94 | 8,533; 118,532; 230 | 29; 3,250; 95,597 |
 
 In the simulator (`backlog_test.go`), with a queue in front of the leader, the old code fails three of four combinations; after a pause at three times the capacity its goodput is 12%.
-With the queue in the leader and that pause, it had about 65,000 unknown outcomes in 5 s, and now has 232. A pause of 900 ms at half the capacity still refuses nothing.
+With the queue in the leader and that pause, it had about 65,000 unknown outcomes in 5 s, and now has 232. A pause of 900 ms at half the capacity still refuses nothing. Nor did one on real processes, at 17,500 appends a second with deadlines of 2 s.
 
 ## What failed
 
@@ -74,3 +74,5 @@ A member still infers the queue from latencies. Flow control that the leader sta
 - hang-744: a round trip that rises to 1.6 s still counts as a queue. It is worse than before, with 73 to 77% refused against 51 to 54%, because a silence is no longer a stall there.
   Without that rule, the simulator's outage at three times the capacity stays at half the goodput.
 - Refusals state no retry delay on the native protocol, and uploads of HTTP lines do not check their connection.
+- The cases of hang-3 and hang-330 still fail, with no receipt after the load; that of hang-3 does the same before these changes. Both end with the client refusing its own attempts.
+  The two cases of crash-2 passed in one run on 8 idle CPUs. Nothing here addresses its cause, so it is listed as intermittent.
