@@ -7,4 +7,5 @@
 - **Fix:** A coordinator reads the claim before it refuses an unknown member ID or a commit from outside, and before a join or a description. ListGroups checks the groups whose claims differ from the listed ones.
   An outdated group is unloaded, and its consumers get `NOT_COORDINATOR`.
 - **Cost:** One read from the leader for each of those requests. Without a quorum they get a retriable error, including DescribeGroups, which used to answer from memory.
-- **Tests:** Those of `claim_check_test.go`, and the case `static_consumer_is_fenced_after_coordinator_returns`.
+- **Later:** The coordinator now reloads an outdated group; see [kafka-replicated-groups](kafka-replicated-groups.md).
+- **Tests:** `TestOutdatedGroupAnswersNoRequest`, and the case `static_consumer_is_fenced_after_coordinator_returns`.

@@ -15,7 +15,7 @@ A gateway answers a fetch with a preferred read replica. Getting clients off a f
 | When no follower is left: new node IDs for all gateways, and for kafkajs its gateway also under ID 1 | **Lost data.** kafkajs stores one node ID on its bootstrap broker. With a second ID for that address it sent an empty Produce and reported success. The commit "Give each gateway a single Kafka node ID" removes it. |
 | When no follower is left: the client's second gateway leads, and kafkajs is shown a dead follower | franz-go sees a new leader. kafkajs exhausts its retries and restarts its consumer. Kept. A single gateway does not redirect. |
 
-One case remains: if the gateways shrink to one and then the last follower fails, franz-go waits until one of them returns, or for 30 minutes.
+franz-go and sarama needed more; see [hang-212](hang-212-follower-with-blocked-kafka-port.md).
 
 ## Groups
 
@@ -25,8 +25,23 @@ One case remains: if the gateways shrink to one and then the last follower fails
 | A hash over all gateways | Clients accept only a coordinator that their metadata lists, so metadata would list all 600. |
 | A hash over three gateways, with a claim in the replicated state | Chosen. The claim decides when views of gossip differ, and each commit is conditional on its version. |
 
-Consumers are only in the coordinator's memory. Replicating them would save one rebalance for each coordinator failure, at the cost of
-subscriptions in a namespace of 1 MiB.
+Consumers were at first only in the coordinator's memory. [kafka-replicated-groups](kafka-replicated-groups.md) says why that changed.
+
+## Without the client's address
+
+The hash first included the client's IP address. With one proxy for each member, as behind Kubernetes NodePort services, each member saw another address and named other brokers.
+An independent model tester measured stalls of up to 25 s in librdkafka consumers that loaded metadata every 3 s.
+
+| Key | Verdict |
+|---|---|
+| The address, unless `--kafka-advertise` suggests a proxy | Rejected (reasoned). A NAT pool on the client's side shows in no flag. |
+| The address only for the libraries' default IDs | Rejected (reasoned). Those clients would still stall, and they are the majority. |
+| The client ID, topic and partition, with a leader for each partition | Rejected (reasoned). Each producer would connect to up to 12 gateways for each topic, and metadata would grow with the topics. |
+| The client ID and the token's name | Chosen. The longest wait in the same case is 0.5 s. |
+
+A Metadata request carries nothing else that is equal on all of a client's connections. So no key both agrees behind every NAT and spreads clients that have one ID and one token name.
+Those now share a gateway, which is a real cost for a fleet with default IDs. A member warns when it has seen 32 hosts with one key, and `--kafka-route-by-address` restores the old key.
+The key changes with the feature level, because old and new members would otherwise disagree throughout an upgrade.
 
 ## Restores
 
