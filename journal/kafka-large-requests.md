@@ -23,6 +23,7 @@ Three more limits would have stalled such clients:
 - A connection forgot all its streams above 4,096 partitions, and with them that it had redirected the consumer. It now keeps 16,384, and is charged for more.
 - A Produce in parts counted the results of finished parts against the next. With enough partitions, each batch became a part with its own commit.
 - A member looked up each unknown topic with its own call to the leader. From the eighth it now loads the list.
+  It also created them one after another, which took a librdkafka producer 58 s for 1,000 topics on a loaded machine. With 64 at a time it took 20 s.
 
 Java 3.6 then created 1,000 topics in 4 s, produced to all 12,000 partitions in 2 s, read them in 3 s and committed them in 2 s, through gateways of 256 MiB.
 

@@ -69,8 +69,9 @@ func TestSearchByTimeReadsABoundedPartOfTheLog(t *testing.T) {
 	log, target := servicetest.FillLog(t, 1000, 1, 1), servicetest.StartTime.Add(10*time.Second).UnixMilli()
 	config, reader := newConfig(log), &countingReader{Reader: log}
 	config.Backend.Reader = reader
-	if offset := dialNewServer(t, config).listOffsets(event.WholeLogTopic, 1, target)[0].Offset; offset != 10 || reader.eventCount.Load() > searchGrowthFactor {
-		t.Errorf("got offset %d after %d events, expected 10 after at most %d", offset, reader.eventCount.Load(), searchGrowthFactor)
+	const maxEventCount = searchGrowthFactor + 1 // A read by time also checks the clocks of the preceding batch.
+	if offset := dialNewServer(t, config).listOffsets(event.WholeLogTopic, 1, target)[0].Offset; offset != 10 || reader.eventCount.Load() > maxEventCount {
+		t.Errorf("got offset %d after %d events, expected 10 after at most %d", offset, reader.eventCount.Load(), maxEventCount)
 	}
 }
 
