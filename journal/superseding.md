@@ -35,6 +35,9 @@ so neither sign would show. The leader therefore rewrites the manifest at each i
 
 A TCP connection alone does not count as an answer, because new voters may already wait at the old addresses. The probe asks for the cluster ID.
 
+`cluster create` first read the purpose from the replicated state. With a damaged checkpoint, that state is rebuilt only up to the last commit, and so lacks the last batch of `restore`:
+the command then refused the parent's archive, depending on timing. It now reads that batch itself.
+
 ## What remains
 
 Old voters that were only cut off, and cannot read the archive, keep acknowledging. No record can stop them without making every append depend on the archive. The pinned cluster ID keeps

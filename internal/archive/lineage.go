@@ -61,7 +61,7 @@ func decodeLineage(value []byte) (Lineage, error) {
 	return decoded, decoder.Finish()
 }
 
-// getLineage returns the lineage of clusterID, which is zero for a restored directory without a cluster.
+// getLineage returns the lineage of clusterID, this voter's cluster.
 func (a *Archiver) getLineage(clusterID event.ClusterID) (_ Lineage, exists bool) {
 	entries := a.voter.ListState(lineageKey)
 	if len(entries) == 0 {
@@ -91,16 +91,24 @@ func (a *Archiver) announceLineage(ctx context.Context) error {
 
 // CheckNewCluster returns nil if voters that have no cluster may create one with this archive. Unless sharesArchive, an archive with another
 // cluster's log refuses that: these voters' disks may only be lost, and an empty log would give that cluster's offsets to other events.
-func (a *Archiver) CheckNewCluster(ctx context.Context, sharesArchive bool) error {
-	if lineage, isRestored := a.getLineage(event.ClusterID{}); isRestored && lineage.Purpose != "" {
-		return a.CheckSuccessor(ctx, lineage)
+//
+// restoredTail is empty, or ends with the last batch that a restore wrote. The replicated state may lack that batch, which has not committed yet.
+func (a *Archiver) CheckNewCluster(ctx context.Context, restoredTail []event.Batch, sharesArchive bool) error {
+	for _, batch := range restoredTail[max(len(restoredTail), 1)-1:] {
+		records, _ := batch.DecodeControlRecords() // A malformed record states nothing.
+		for _, record := range records {
+			if lineage, err := decodeLineage(record.Value); record.Key == lineageKey && err == nil && lineage.Purpose != "" {
+				return a.CheckSuccessor(ctx, lineage)
+			}
+			// The output of an earlier release's restore has no lineage, and refers to its parent's objects.
+			sharesArchive = sharesArchive || record.Key == StateKey && record.Value != nil
+		}
 	}
 	otherIDs, err := a.findClusters(ctx, "")
 	if err != nil {
 		return fmt.Errorf("this voter forms no cluster until it can check that the archive holds no other one: %w", err)
 	}
-	// The output of an earlier release's restore has no lineage, and refers to its parent's objects.
-	if otherIDs == nil || sharesArchive || a.getRecord().GetLast().Number > 0 {
+	if otherIDs == nil || sharesArchive {
 		return nil
 	}
 	return fmt.Errorf("the archive %s holds the log of cluster %s. If that is these voters' cluster, start them with their data, or run `quorlog restore` "+

@@ -118,33 +118,43 @@ func TestEveryChangedByteOfAManifestIsDamage(t *testing.T) {
 }
 
 func TestNewClusterIsRefusedBesideAnotherOne(t *testing.T) {
-	segmenttest.RequireNoError(t, newTestArchiver(&memoryStore{}, &memoryVoter{}, "a", "a").CheckNewCluster(t.Context(), false))
+	segmenttest.RequireNoError(t, newTestArchiver(&memoryStore{}, &memoryVoter{}, "a", "a").CheckNewCluster(t.Context(), nil, false))
 	withObjects, _, _ := buildArchive(t, segmenttest.ExtendLog(nil, 1, 1, 0), 1)
 	withManifest := &memoryStore{}
 	withManifest.objects.Store(getManifestKey(testClusterID), []byte("damaged"))
 	for _, store := range []*memoryStore{withObjects, withManifest} {
-		for _, voter := range []*memoryVoter{{}, newRestoredVoter(Lineage{ParentID: testClusterID})} {
-			archiver := newTestArchiver(store, voter, "a", "a")
-			requireErrorText(t, archiver.CheckNewCluster(t.Context(), false), "--share-archive")
-			segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), true))
-			requireErrorText(t, archiver.CheckSuccessor(t.Context(), Lineage{ParentID: testClusterID}), "--supersede")
-			segmenttest.RequireNoError(t, archiver.CheckSuccessor(t.Context(), Lineage{ParentID: successorID}))
+		archiver := newTestArchiver(store, &memoryVoter{}, "a", "a")
+		for _, tail := range [][]event.Batch{nil, buildRestoredTail(event.StateWrite{Key: StateKey}, Lineage{ParentID: testClusterID}.BuildWrite())} {
+			requireErrorText(t, archiver.CheckNewCluster(t.Context(), tail, false), "--share-archive")
+			segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, true))
 		}
-		rehearsal := newRestoredVoter(Lineage{ParentID: testClusterID, Purpose: PurposeRehearsal})
-		segmenttest.RequireNoError(t, newTestArchiver(store, rehearsal, "a", "a").CheckNewCluster(t.Context(), false))
+		requireErrorText(t, archiver.CheckSuccessor(t.Context(), Lineage{ParentID: testClusterID}), "--supersede")
+		segmenttest.RequireNoError(t, archiver.CheckSuccessor(t.Context(), Lineage{ParentID: successorID}))
+		for _, write := range []event.StateWrite{Lineage{ParentID: testClusterID, Purpose: PurposeRehearsal}.BuildWrite(), {Key: StateKey, Value: Record{}.Encode()}} {
+			segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), buildRestoredTail(write), false))
+		}
 	}
+}
+
+func buildRestoredTail(writes ...event.StateWrite) []event.Batch {
+	var records []event.ControlRecord
+	for _, write := range writes {
+		records = append(records, event.ControlRecord{StateWrite: write})
+	}
+	return []event.Batch{event.BuildControlBatch(event.LogPosition{}, 1, 0, 0, records)}
 }
 
 func TestIdleParentThatIsRunningCannotBeSuperseded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &memoryStore{}
 		_, stopParent := startLeader(t, store, &memoryVoter{}, testClusterID)
-		successor := newTestArchiver(store, newRestoredVoter(Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}), "a", "a")
-		requireErrorText(t, successor.CheckNewCluster(t.Context(), false), "that cluster is running")
+		successor := newTestArchiver(store, &memoryVoter{}, "a", "a")
+		tail := buildRestoredTail(event.StateWrite{Key: StateKey, Value: Record{}.Encode()}, Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}.BuildWrite())
+		requireErrorText(t, successor.CheckNewCluster(t.Context(), tail, false), "that cluster is running")
 		stopParent()
-		segmenttest.RequireNoError(t, successor.CheckNewCluster(t.Context(), false))
+		segmenttest.RequireNoError(t, successor.CheckNewCluster(t.Context(), tail, false))
 		startTime := time.Now()
-		if err := successor.CheckNewCluster(t.Context(), false); err != nil || time.Since(startTime) > 0 {
+		if err := successor.CheckNewCluster(t.Context(), tail, false); err != nil || time.Since(startTime) > 0 {
 			t.Errorf("with an old manifest, CheckNewCluster returned %v after %s", err, time.Since(startTime))
 		}
 	})

@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -27,6 +28,8 @@ type creation struct {
 	// pinnedID is member.Config.ClusterID.
 	pinnedID   event.ClusterID
 	isRestored bool
+	// restoredTail is raft.DiskImage.Tail of a restored directory that is in no cluster.
+	restoredTail []event.Batch
 }
 
 // newCreation must precede the replica's first input. It fails if image is from another cluster than config.ClusterID.
@@ -36,7 +39,11 @@ func newCreation(config member.Config, c *consensus, image raft.DiskImage) (*cre
 			"correct --data-dir, or else --cluster-id or the file cluster-id in --credentials", config.DataDirectory, storedID, config.ClusterID)
 	}
 	c.replica.PinCluster(config.ClusterID)
-	return &creation{consensus: c, pinnedID: config.ClusterID, isRestored: !image.RestoredFrom.IsZero()}, nil
+	created := &creation{consensus: c, pinnedID: config.ClusterID, isRestored: !image.RestoredFrom.IsZero()}
+	if created.isRestored && !image.State.IsEstablished {
+		created.restoredTail = slices.Clone(image.Tail)
+	}
+	return created, nil
 }
 
 // RunClusterCommand implements service.ClusterCommander.
@@ -54,7 +61,7 @@ func (r *creation) RunClusterCommand(ctx context.Context, command service.Cluste
 	case !r.pinnedID.IsZero():
 		return problem.Errorf(problem.InvalidRequest, pinnedVoterWarning, r.pinnedID)
 	case c.tieredLog.archiver != nil:
-		if err := c.tieredLog.archiver.CheckNewCluster(ctx, command.SharesArchive); err != nil {
+		if err := c.tieredLog.archiver.CheckNewCluster(ctx, r.restoredTail, command.SharesArchive); err != nil {
 			return problem.Errorf(problem.InvalidRequest, "%v", err)
 		}
 	}
