@@ -26,6 +26,8 @@ Three more limits would have stalled such clients:
   It also created them one after another, which took a librdkafka producer 58 s for 1,000 topics on a loaded machine. With 64 at a time it took 20 s.
 
 Java 3.6 then created 1,000 topics in 4 s, produced to all 12,000 partitions in 2 s, read them in 3 s and committed them in 2 s, through gateways of 256 MiB.
+A librdkafka group took 18 to over 40 s, in bursts. The first guess was the gateway, but that used 2 s of CPU and answered each request at once.
+The client's broker threads used 30 s for their 12,000 separate offset resets, and it took 3 s with stated offsets. The case therefore resets 1,000 of its partitions.
 
 ## Refusals
 
