@@ -23,7 +23,8 @@ func TestVoterOfACopyIsRefusedAlthoughItCannotReadItsArchivedBatches(t *testing.
 	pair.own.waitForStatus(hasArchived(pair.own.appendFiller(1)))
 
 	pair.installOtherDirectory("voter-1")
-	pair.own.waitForStatus(hasWarning("is not part of this cluster"), "voter-1")
+	pair.own.waitForStatus(hasWarning("is a learner"), "voter-1")
+	pair.own.waitForStatus(hasWarning("voter-1 is not part of this cluster"), "voter-2")
 	pair.own.appendFiller(1)
 	requireNoError(t, pair.own.Wipe("voter-1"))
 	pair.own.waitForStatus(func(s service.Status) bool { return s.IsReady && s.EndOffset == 2 })
