@@ -150,7 +150,7 @@ func (f *faultInjector) assignSlots() {
 }
 
 // completeAssignments is an operator who leaves one machine for each slot, and assigns it. If no leader can do that, the
-// machine gets the slot's address. The only attestation is for the incarnations of a clone's interrupted cold start.
+// machine gets the slot's address. The only attestation is for an intact disk that another directory can have superseded.
 func (c *cluster) completeAssignments() {
 	for _, v := range c.voters {
 		if v.isContested() {
@@ -168,7 +168,8 @@ func (c *cluster) completeAssignments() {
 			v.address, v.disk.hasMarker = address, false
 			v.start()
 		}
-		if v.getWaitReason() == raft.WaitReasonSupersededDisk && c.hasInterruptedClone && v.isAttestable() {
+		hasHadOtherDirectory := c.hasInterruptedClone || v.disk.hasHadRival || v.disk.hasBeenReplaced
+		if v.getWaitReason() == raft.WaitReasonSupersededDisk && hasHadOtherDirectory && v.isAttestable() {
 			v.applyReplicaInput(func(clock.Instant) { v.replica.AttestIntact() })
 		}
 	}

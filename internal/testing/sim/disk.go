@@ -28,7 +28,9 @@ type disk struct {
 	previousLocation *location
 	// hasHadRival is true once another machine has had this voter's name.
 	hasHadRival bool
-	isStalled   bool
+	// hasBeenReplaced is true once data has been wiped, rolled back or exchanged.
+	hasBeenReplaced bool
+	isStalled       bool
 	// isRepairStalled keeps damage unrepaired, and so the voter unfit to lead.
 	isRepairStalled bool
 	// isCatchUpStalled keeps a lagging voter from copying batches or a checkpoint.

@@ -74,7 +74,7 @@ func (v *voter) cutPower() {
 func (v *voter) replaceDisk(replacement *vfs.Memory) {
 	v.kill()
 	v.disk.data, v.disk.isLost, v.disk.hasMarker, v.disk.setAside = replacement, true, false, nil
-	v.disk.isOnlyReplaced = false
+	v.disk.isOnlyReplaced, v.disk.hasBeenReplaced = false, true
 }
 
 func (v *voter) wipeDisk() {
