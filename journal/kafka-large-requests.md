@@ -27,7 +27,8 @@ Three more limits would have stalled such clients:
 
 Java 3.6 then created 1,000 topics in 4 s, produced to all 12,000 partitions in 2 s, read them in 3 s and committed them in 2 s, through gateways of 256 MiB.
 A librdkafka group took 18 to over 40 s, in bursts. The first guess was the gateway, but that used 2 s of CPU and answered each request at once.
-The client's broker threads used 30 s for their 12,000 separate offset resets, and it took 3 s with stated offsets. The case therefore resets 1,000 of its partitions.
+The client's broker threads used 30 s. The second guess was the number of offset resets, but with 1,000 instead of 12,000 it still sent the first ListOffsets after 21 s,
+while its Fetches on that connection were served. With stated offsets it takes 3 s, so the case states them.
 
 ## Refusals
 
