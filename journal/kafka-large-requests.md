@@ -23,8 +23,12 @@ Three more limits would have stalled such clients:
 - A connection forgot all its streams above 4,096 partitions, and with them that it had redirected the consumer. It now keeps 16,384, and is charged for more.
 - A Produce in parts counted the results of finished parts against the next. With enough partitions, each batch became a part with its own commit.
 - A member looked up each unknown topic with its own call to the leader. From the eighth it now loads the list.
+  It also created them one after another, which took a librdkafka producer 58 s for 1,000 topics on a loaded machine. With 64 at a time it took 20 s.
 
 Java 3.6 then created 1,000 topics in 4 s, produced to all 12,000 partitions in 2 s, read them in 3 s and committed them in 2 s, through gateways of 256 MiB.
+A librdkafka group took 18 to over 40 s, in bursts. The first guess was the gateway, but that used 2 s of CPU and answered each request at once.
+The client's broker threads used 30 s. The second guess was the number of offset resets, but with 1,000 instead of 12,000 it still sent the first ListOffsets after 21 s,
+while its Fetches on that connection were served. With stated offsets it takes 3 s, so the case states them.
 
 ## Refusals
 

@@ -155,8 +155,9 @@ func (c *consensus) describeMissingSlotLocked(waitReason raft.WaitReason) string
 	}
 	switch {
 	case waitReason == raft.WaitReasonUnassignedAddress:
-		return fmt.Sprintf("this process is a learner, because the voter %s is at %s. To move that voter here, run %s`. If this is its former process, stop it. "+
-			"If all voters are copies or have new addresses, run `quorlog cluster fork`", slot.Name, slot.Address, command)
+		return fmt.Sprintf("this process is a learner, because its cluster, %s, has the voter %s at %s. To move that voter here, run %s`. "+
+			"If this is its former process, stop it. If that is the wrong cluster, correct --data-dir. If all voters are copies or have new addresses, run `quorlog cluster fork`",
+			c.identity.ClusterID(), slot.Name, slot.Address, command)
 	case c.mesh.isRenamedLocked() && !c.node.Summary.IsInert:
 		return fmt.Sprintf("this process has the slot of the voter %s. Correct --name, or to rename that voter, run %s`", slot.Name, command)
 	}

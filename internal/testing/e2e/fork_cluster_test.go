@@ -12,7 +12,6 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
-	"github.com/quorlog/quorlog/internal/storage/directoryid"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
@@ -83,19 +82,11 @@ func cloneCluster(t *testing.T, source, target localcluster.Config) localcluster
 	entries, err := os.ReadDir(filepath.Join(source.Directory, "data"))
 	requireNoError(t, err)
 	for _, entry := range entries {
-		cloneDataDirectory(t, filepath.Join(source.Directory, "data", entry.Name()), filepath.Join(target.Directory, "data", entry.Name()))
+		directory := filepath.Join(target.Directory, "data", entry.Name())
+		requireNoError(t, errors.Join(os.MkdirAll(directory, 0o700), localcluster.CloneDirectory(directory, filepath.Join(source.Directory, "data", entry.Name()))))
 	}
 	target.BasePort = source.BasePort
 	return target
-}
-
-// cloneDataDirectory makes a copy that passes the directory check.
-func cloneDataDirectory(t testing.TB, source, target string) {
-	id, _, err := directoryid.Check(source)
-	requireNoError(t, errors.Join(err, os.CopyFS(target, os.DirFS(source))))
-	if id != 0 {
-		requireNoError(t, directoryid.Write(target, id))
-	}
 }
 
 func isReady(status service.Status) bool { return status.IsReady }
@@ -123,7 +114,7 @@ func (p *clusterPair) installOtherDirectory(name string) {
 	requireNoError(t, p.other.Stop())
 	requireNoError(t, p.own.Terminate(name))
 	requireNoError(t, localcluster.EmptyDirectory(target))
-	cloneDataDirectory(t, p.other.GetMember(name).DataDirectory, target)
+	requireNoError(t, localcluster.CloneDirectory(target, p.other.GetMember(name).DataDirectory))
 	requireNoError(t, p.own.Reboot(name))
 }
 
