@@ -34,10 +34,9 @@ type Status struct {
 	State State  `json:"state"`
 	// Version is that of the member's binary.
 	Version string `json:"version"`
-	// UptimeMilliseconds is the member's monotonic clock when it took this status. v0.1.0 omits it.
+	// UptimeMilliseconds is the member's monotonic clock when it took this status.
 	UptimeMilliseconds int64 `json:"uptime_ms,omitempty"`
 	// FeatureLevel is the cluster's, as far as this member knows. MaxFeatureLevel is the highest that its binary supports.
-	// Both are 0 in the status of v0.1.0, which has only level 1.
 	FeatureLevel    wire.FeatureLevel `json:"feature_level,omitempty"`
 	MaxFeatureLevel wire.FeatureLevel `json:"max_feature_level,omitempty"`
 	// Leader is nil while the member knows no leader.
@@ -66,7 +65,7 @@ type Status struct {
 	AllowsUnpinnedReads bool `json:"allows_unpinned_reads,omitempty"`
 	// Origin is nil while the member follows no leader. It is sent only in a clientproto.Discovery.
 	Origin *LeaderIdentity `json:"-"`
-	// Voters has the voters at the addresses that this member uses. Up to v0.2.0, only voters set it.
+	// Voters has the voters at the addresses that this member uses.
 	Voters []Endpoint `json:"voters,omitempty"`
 	// Assignments is indexed by slot.
 	Assignments VoterAssignments `json:"assignments,omitempty"`
@@ -82,7 +81,7 @@ type Status struct {
 	AcceptedAttestation Attestation `json:"accepted_attestation,omitempty"`
 	// CommitLatency is set on a leader that committed batches in the last 2 s.
 	CommitLatency *LatencySummary `json:"commit_latency,omitempty"`
-	// Appends is set on voters and gateways, except those of v0.1.0.
+	// Appends is set on voters and gateways.
 	Appends *AppendCounts `json:"appends,omitempty"`
 	// Cursors is a voter's own copy, which needs no quorum and may be stale.
 	Cursors []CursorStatus `json:"cursors,omitempty"`

@@ -5,12 +5,8 @@ import "fmt"
 // Version identifies the set of frames and fields that a connection may carry, on every channel.
 type Version uint8
 
-// The wire versions. Each includes the previous one.
+// The wire versions. Versions 1 and 2 were those of v0.1.0 and v0.2.0.
 const (
-	// Version1 is the protocol of release v0.1.0.
-	Version1 Version = 1
-	// Version2 is the protocol of release v0.2.0.
-	Version2 Version = 2
 	// Version3 is the protocol of release v0.3.0.
 	Version3 Version = 3
 	// Version4 is the protocol of the release after v0.3.0.

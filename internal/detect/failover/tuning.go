@@ -33,7 +33,7 @@ const (
 	// kernelTimeoutCount is how many timeouts of phi, plus a round trip, the leader's kernel has to
 	// acknowledge a probe. On a LAN, Linux delays an acknowledgement by up to 40 ms.
 	kernelTimeoutCount = 2
-	// unmeasuredRoundTrip applies to a leader that answers no delay probes, as in v0.1.0.
+	// unmeasuredRoundTrip applies to a leader that has answered no delay probe.
 	unmeasuredRoundTrip = 150 * time.Millisecond
 	// pausedTimeoutCount is how many timeouts of phi a leader may pause if ReplacesPausedLeader is set.
 	pausedTimeoutCount = 2

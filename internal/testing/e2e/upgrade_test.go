@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -43,6 +45,10 @@ func TestUpgradeFromTheReleasedVersion(t *testing.T) {
 		c := startMixedCluster(t, config, releasedBinary, isAnyMember)
 		c.upgradeUnderLoad(slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), c.listNames(service.RoleVoter)))
 		c.requireRestoreKeepsFeatureLevel(config)
+	})
+	t.Run("voters lose their disks during the upgrade, and move after it", func(t *testing.T) {
+		config := planCluster(t, localcluster.Config{VoterCount: 5, FollowerCount: 1, GatewayCount: 2})
+		startMixedCluster(t, config, releasedBinary, isAnyMember).upgradeWithLostDisks()
 	})
 	t.Run("released members cannot join a new cluster", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 1, GatewayCount: 2})
@@ -102,6 +108,43 @@ func (c mixedCluster) upgradeUnderLoad(names []string) {
 		c.requireMaxFeatureLevel(name)
 	}
 	c.requireReleasedVoterRefusesItsData("voter-1")
+}
+
+// upgradeWithLostDisks wipes a voter of each release under a leader of each release, and finally reboots and moves voters.
+func (c mixedCluster) upgradeWithLostDisks() {
+	load := c.startLoad()
+	for _, name := range []string{"gateway-1", "voter-1", "voter-2"} {
+		c.restartWithBinary(c.currentBinary, name)
+	}
+	for _, leader := range []string{"voter-1", "voter-5"} {
+		for _, name := range []string{"voter-2", "voter-4"} {
+			// A transfer is refused while its successor lags, as after a restart.
+			waitUntil(c.t, func() error {
+				return exec.CommandContext(c.t.Context(), c.currentBinary, "transfer-leader", "--to", leader, "--cluster-file", c.ManifestPath()).Run()
+			})
+			requireNoError(c.t, c.Wipe(name))
+			c.waitUntilReady()
+			load.waitForProgress()
+		}
+	}
+	c.requireReleasedFeatureLevel()
+	for _, name := range []string{"voter-3", "voter-4", "voter-5", "follower-1", "gateway-2"} {
+		c.restartWithBinary(c.currentBinary, name)
+	}
+	c.waitForStatus(hasMaxFeatureLevel, c.ListMembers().ListNames()...)
+	basePort := reserveBasePort(c.t, 2)
+	for index, name := range []string{"voter-2", "voter-4"} {
+		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(basePort+2*index))
+		requireNoError(c.t, c.MoveVoter(newWaitContext(c.t), name, address, index == 0))
+		load.waitForProgress()
+	}
+	load.verifyTrace()
+	eventCount := len(c.requireEqualLogs())
+	requireNoError(c.t, c.Reboot(c.listNames(service.RoleVoter)...))
+	c.waitUntilReady()
+	if records := c.requireEqualLogs(); len(records) != eventCount {
+		c.t.Errorf("the log has %d events after the reboots, expected %d", len(records), eventCount)
+	}
 }
 
 // startReleasedLoad starts a short load, whose exit code is 0 only if every append succeeded and was read back.

@@ -18,8 +18,8 @@ import (
 // The frames of transport.ChannelUplink, whose handshake has the version:
 //
 //	to the voter    receipt key   32 bytes (once the voter is admitted)
-//	                log position request   log position (from wire version 2; see voterAdmission)
-//	                probe request (empty; from a gateway, from wire version 2; see package slowgateway)
+//	                log position request   log position (see voterAdmission)
+//	                probe request (empty; from a gateway, see package slowgateway)
 //	                log position retry     (a log position request after "log position unreadable", which gets only a log position reply; from wire version 3)
 //	                echo          the probe's time u64
 //	                ping          (empty; answered by an announcement)
@@ -27,7 +27,7 @@ import (
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit log position |
 //	                              busy bool | leader silent bool | commit stalled bool |
-//	                              from wire version 2: feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool |
+//	                              feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool |
 //	                              from wire version 3, and only from a verified voter: incarnation nonce u64
 //	                probe         time u64 | round trip ns uvarint | peers' round trip ns uvarint | slow bool
 //	                log position reply     the voter's log position at the requested index
@@ -57,7 +57,7 @@ const (
 	kindLogPositionRetry
 )
 
-// operationHasWriter is a flag on forward.KindAppend from wire version 2. Writer bytes then precede the argument.
+// operationHasWriter is a flag on forward.KindAppend. Writer bytes then precede the argument.
 const operationHasWriter = 1 << 7
 
 // The values of a reply's outcome field.
