@@ -225,7 +225,6 @@ func (s *Service) advanceNode(hasBacklog bool) swim.Effects {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.node.SetClusterID(s.config.Dialer.Identity.ClusterID())
-	s.node.SetFeatureLevel(s.config.Dialer.Identity.FeatureLevel())
 	s.node.SetBacklog(hasBacklog)
 	now := clock.Now()
 	effects := s.node.Advance(now)

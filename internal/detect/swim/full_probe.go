@@ -7,7 +7,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // After a mass failure, many members have lost their observers, most gossip goes to the dead, and
@@ -129,9 +128,7 @@ func (n *Node) handleFullProbeRequest(requester *member) {
 	c := &n.fullProbe
 	if requester != c.lastRequester && n.now < c.lastRequestedAt.Add(fullProbeRequestLifetime) && c.lastRequester != nil &&
 		c.stage != stageFullProbe && n.mayStartFullProbe() {
-		if c.startStage(n.now, stageFullProbe, ""); n.featureLevel < wire.FeatureLevel2 {
-			c.endResultWait()
-		}
+		c.startStage(n.now, stageFullProbe, "")
 	}
 	c.lastRequester, c.lastRequestedAt = requester, n.now
 }

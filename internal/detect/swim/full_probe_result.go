@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // If all survivors pinged one another, a lost zone would cost them 190,000 packets within 400 ms, just when they take over
@@ -36,9 +34,6 @@ func (c *fullProbe) endResultWait() { c.elapsedRounds = max(c.elapsedRounds, res
 
 // sendFullProbeResult sends nothing if the bitmap does not fit a packet, from about 8,000 members on.
 func (n *Node) sendFullProbeResult() {
-	if n.featureLevel < wire.FeatureLevel2 {
-		return
-	}
 	memberList := n.getMemberList()
 	result := packet{kind: kindFullProbeResult, sequence: memberList.digest, bitmap: make([]byte, memberList.getBitmapLength())}
 	var receivers []*member

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // silenceThird returns a cluster of maxRaceProcesses whose last third has just gone silent.
@@ -23,16 +21,20 @@ func silenceThird(t *testing.T, prepare func(*process)) (w *network, failed []*p
 	return w, failed
 }
 
+// addDistinctPeer gives p a member list of its own, so that it can use no other member's result.
+func addDistinctPeer(p *process) {
+	p.addPeer(record{Profile: getTestProfile(maxRaceProcesses + p.index), state: stateLeft})
+}
+
 func TestFullProbeResultsSavePackets(t *testing.T) {
 	t.Parallel()
-	measureRate := func(level wire.FeatureLevel) float64 {
-		w, failed := silenceThird(t, func(p *process) { p.SetFeatureLevel(level) })
+	measureRate := func(prepare func(*process)) float64 {
+		w, failed := silenceThird(t, prepare)
 		rate := w.measurePacketRate(3 * time.Second)
 		w.runUntilListed(2*time.Second, 1, stateDead, failed...)
 		return rate
 	}
-	// Feature level 1 has no results.
-	if shared, unshared := measureRate(wire.FeatureLevel2), measureRate(wire.FeatureLevel1); shared > 0.8*unshared {
+	if shared, unshared := measureRate(func(*process) {}), measureRate(addDistinctPeer); shared > 0.8*unshared {
 		t.Errorf("%.0f packets per member and second with results, expected at most 80%% of the %.0f without", shared, unshared)
 	}
 }
@@ -40,9 +42,7 @@ func TestFullProbeResultsSavePackets(t *testing.T) {
 // A bitmap that was applied to another member list would spare failed members, and omit live ones.
 func TestFullProbeIgnoresTheResultOfAnotherMemberList(t *testing.T) {
 	t.Parallel()
-	w, failed := silenceThird(t, func(p *process) {
-		p.addPeer(record{Profile: getTestProfile(maxRaceProcesses + p.index), state: stateLeft})
-	})
+	w, failed := silenceThird(t, addDistinctPeer)
 	w.runUntilListed(5*time.Second, 1, stateDead, failed...)
 }
 

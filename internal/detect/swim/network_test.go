@@ -12,7 +12,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 const (
@@ -135,7 +134,6 @@ func (w *network) startProcess(profile Profile) *process {
 		config.SeedAddresses = append(config.SeedAddresses, getTestProfile(index).Address)
 	}
 	p := &process{Node: New(config, w.now), index: len(w.processes), timer: clock.Never}
-	p.SetFeatureLevel(wire.MaxFeatureLevel)
 	w.processes, w.byAddress[profile.Address] = append(w.processes, p), p
 	w.scheduleInput(p, 0, func() {})
 	return p

@@ -26,7 +26,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/phi"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // Config holds a node's parameters.
@@ -71,11 +70,10 @@ type Effects struct {
 // and at Deadline, the driver calls SetBacklog and Advance, and performs the effects.
 type Node struct {
 	view
-	random       *rand.Rand
-	signer       Signer
-	clusterID    event.ClusterID
-	featureLevel wire.FeatureLevel
-	effects      Effects
+	random    *rand.Rand
+	signer    Signer
+	clusterID event.ClusterID
+	effects   Effects
 	// now is the time of the current input.
 	now clock.Instant
 	// nextRound is clock.Never while no round is needed.

@@ -40,9 +40,9 @@ const (
 	kindPauseHeartbeat
 	// kindGrace has the rest of the grace period of target, in nanoseconds, as its sequence.
 	kindGrace
-	// kindReports has reports in place of records. It needs feature level 2.
+	// kindReports has reports in place of records.
 	kindReports
-	// kindFullProbeResult has a bitmap in place of records, and its member list's digest as its sequence. It needs feature level 2.
+	// kindFullProbeResult has a bitmap in place of records, and its member list's digest as its sequence.
 	kindFullProbeResult
 	packetKindCount
 )

@@ -92,9 +92,6 @@ func (t *reportTable) storeReport(now clock.Instant, r report) {
 	t.reports[index] = storedReport{report: r, storedAt: now, isUnsent: true}
 }
 
-// SetFeatureLevel states the cluster's feature level. Below level 2, this node's reports stay local.
-func (n *Node) SetFeatureLevel(level wire.FeatureLevel) { n.featureLevel = level }
-
 // ReportImpairment tells every member about an impairment of the current process of the member
 // name, which may be this node. It lasts until a call with empty evidence. A call that only changes
 // the evidence sends nothing before the next renewal.
@@ -149,7 +146,7 @@ func (n *Node) renewReports() {
 // sendReports forwards one packet of unsent reports to the successor and gossipFanout other peers.
 func (n *Node) sendReports() {
 	n.reports.hasNews = false
-	if n.featureLevel < wire.FeatureLevel2 || n.successor == nil || len(n.reports.reports) == 0 {
+	if n.successor == nil || len(n.reports.reports) == 0 {
 		return
 	}
 	builder := n.newPacketBuilder(packet{kind: kindReports})

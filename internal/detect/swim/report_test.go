@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // countReportHolders counts the running processes that list target with an impairment of cause.
@@ -54,16 +53,4 @@ func TestReportLastsUntilItIsWithdrawnOrAProcessEnds(t *testing.T) {
 	w.runUntilReported(time.Second, target, service.ImpairmentSlow, 61)
 	w.killProcess(reporter)
 	w.runUntilReported(reportLifetime+2*tickInterval, target, service.ImpairmentSlow, 0)
-}
-
-func TestReportStaysLocalBelowFeatureLevel2(t *testing.T) {
-	t.Parallel()
-	w := newCluster(t, 10)
-	reporter := w.processes[7]
-	reporter.SetFeatureLevel(wire.FeatureLevel1)
-	w.reportSlow(reporter, reporter, "evidence")
-	w.runFor(reportLifetime)
-	w.runUntilReported(0, reporter, service.ImpairmentSlow, 1)
-	reporter.SetFeatureLevel(wire.FeatureLevel2)
-	w.runUntilReported(2*time.Second, reporter, service.ImpairmentSlow, 10)
 }
