@@ -16,6 +16,7 @@
   If both say so, node 1 gets the gateway's address. The leader does not change, so producers with the same key notice nothing. Both libraries read again after 13 s, or 18 s after a block during their reads.
 - **A second form:** `TestKafkaWithFranz` then failed once, on a busy machine: after the last follower was killed, franz-go read nothing for 60 s. Only the change of the leader moved it from node 1, and that happens once.
   A gateway whose member list was up to 100 ms older could redirect it afterwards. While all known followers are down, these libraries now get a gateway's address for node 1.
+  With that list kept for 700 ms, the test failed in 2 of 10 runs without this change, and in none of 10 with it.
 - **Cost:** A Metadata request of these libraries opens one or two connections to other members, at most once a second for each key. A blocked consumer stalls again each time it tries its follower, every 5 to 10 minutes.
   A client is not helped if another with the same ID and token name does reach the follower.
 - **Tests:** Those of `routing_test.go`, and the case `kafka_consumers_stay_with_follower_whose_port_is_blocked`.

@@ -76,6 +76,7 @@ With tokens, each new cursor listed all the group's cursors to find its owner, w
 | Java: two producers and three groups through two killed leaders, four failed gateways and an added one | Each of 8,709 records once in the log and in each group, and no revocation |
 | Java: eight static consumers of 12,000 partitions, through a killed coordinator and their own restart | No rebalance |
 | librdkafka: a static member restarts while another is down | The third consumer's longest gap is 0.3 s |
+| `kafka-gateway-fails`, whose paused gateway is often a coordinator | Recovery took over 25 s in 6 of 16 runs, and in 5 of 15 with v0.3.0. franz-go retries a paused coordinator for up to 30 s. |
 
 kafkajs is worse off. It never looks for another coordinator, and restarts as a new member. That now waits for its old session, 30 s by default, as it would with Kafka.
 

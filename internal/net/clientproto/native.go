@@ -51,13 +51,13 @@ const (
 	KindListTopics                             // KindDocument: []service.Topic
 )
 
-// KindClusterCommand, from wire version 4, is answered with KindDone.
+// KindClusterCommand needs wire version 4, and is answered with KindDone.
 const KindClusterCommand transport.Kind = 32
 
 // KindAssignVoter is answered with KindDocument: service.AssignProgress. It exists from wire version 4.
 const KindAssignVoter transport.Kind = 33
 
-// KindCheckKafkaConsumer, from wire version 4, is sent only by members. It is answered with KindDocument: bool.
+// KindCheckKafkaConsumer needs wire version 4, and is sent only by members. It is answered with KindDocument: bool.
 const KindCheckKafkaConsumer transport.Kind = 40
 
 // IsTopicRequest reports whether kind is one of those.
