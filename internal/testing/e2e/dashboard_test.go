@@ -54,6 +54,7 @@ func TestDashboardShowsAFailoverAndWorksWithoutAQuorum(t *testing.T) {
 	page.waitForText("#members", "2 of 5 voters alive")
 	missingNames := slices.Sorted(slices.Values([]string{oldLeader, replicas[0], replicas[1]}))
 	page.waitForText("#remedy", "Start "+strings.Join(missingNames, ", ")+", or repair the network", "quorlog recover", "Never empty")
+	page.waitForText("#remedy code", "quorlog recover")
 	page.waitForText("#cursors", "billing")
 	page.checkLayout("no-quorum")
 
@@ -76,6 +77,9 @@ func TestDashboardAdvisesARestoreAfterThreeLostDisks(t *testing.T) {
 	page := openPage(t, cluster.GetMember("voter-5").HTTPURL)
 	page.waitForText("#warnings", "quorlog restore")
 	page.waitForText("#remedy", "Every voter runs. Follow their warnings")
+	page.checkLayout("warnings")
+	page.MustSetViewport(360, 800, 1, false)
+	page.waitForCondition("[document.querySelector('#warnings')].every(list => list.scrollHeight <= list.clientHeight && !list.innerText.includes('`'))")
 }
 
 func TestDashboardGivesTheRemedyForStalledCommits(t *testing.T) {
@@ -147,4 +151,15 @@ func TestDashboardKeepsATextSelectionThroughRefreshes(t *testing.T) {
 	page.MustEval(`() => getSelection().removeAllRanges()`)
 	page.waitForText("#cursors", "billing\t0\t4\nanalytics\t4\t0")
 	page.waitForElementCount("[data-outdated]", 0)
+}
+
+func TestDashboardKeepsTheKeyboardFocusThroughRefreshes(t *testing.T) {
+	t.Parallel()
+	cluster := startDashboardCluster(t)
+	page := openPage(t, cluster.GetMember("gateway-1").HTTPURL)
+	page.waitForText("#health", "gateway-2")
+	page.MustElement(`#health [data-key="gateway-2"] a`).MustFocus()
+	requireNoError(t, cluster.Terminate("gateway-2"))
+	page.waitForText("#health tbody tr", "gateway-2\tgateway\tleft")
+	page.waitForCondition(`document.activeElement.matches('#health [data-key="gateway-2"] a')`)
 }

@@ -102,3 +102,31 @@ func TestDashboardFindsEventsWithATokenThatIsLimitedToATopic(t *testing.T) {
 	page.findEvents("Request ID", "scans")
 	page.waitForText("#lookup", "has 1 event, from offset 1", "Topic\nscans")
 }
+
+func TestDashboardShowsNoDataFromTheBackForwardCache(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	cluster.sendHTTPS("gateway-1", "POST /v1/events", cluster.createToken("append"), "Idempotency-Key", "payment-1")
+	pageURL, token := cluster.GetMember("gateway-1").HTTPURL+"/", cluster.createTokenText("read")
+	page := openPage(t, pageURL)
+	for _, endSession := range []func(){
+		func() {
+			page.clickElement("#sign-out")
+			page.waitForText("#sign-out-note", "other members stay signed in")
+		},
+		func() { cluster.runCommand("token", "revoke", "read") },
+	} {
+		page.submitToken(token)
+		page.findEvents("Offset", "0")
+		page.waitForText("#lookup-events", "payment-1")
+		// Only a page that returns from the cache still has this listener.
+		page.MustEval(`() => addEventListener("pageshow", () => { localStorage.restoredText = document.body.checkVisibility() ? document.body.innerText : ""; })`)
+		page.MustNavigate(pageURL + "?other").MustWaitLoad()
+		page.waitForText("#summary", "with a quorum")
+		endSession()
+		page.waitUntilSignedOut()
+		page.MustEval(`() => { localStorage.clear(); history.back(); }`)
+		page.waitForCondition(`localStorage.restoredText === ""`)
+		page.waitUntilSignedOut()
+	}
+}

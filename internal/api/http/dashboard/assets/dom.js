@@ -21,13 +21,32 @@ export function setText(id, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
+// createMessageNodes shows the parts of message that are between backticks as code.
+export function createMessageNodes(message) {
+  return message.split(/`([^`]+)`/).map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+}
+
+// setMessage is setText for a message of a member or of this page, which may name commands.
+export function setMessage(id, message) {
+  const element = getElement(id);
+  const updated = createElement("p", {}, ...createMessageNodes(message));
+  if (element.textContent !== updated.textContent) element.replaceChildren(...updated.childNodes);
+}
+
 function getKey(element) {
   return element.dataset.key ?? element.textContent;
+}
+
+function listFocusable(element) {
+  return [element, ...element.querySelectorAll("a, button")];
 }
 
 // updateChildren is replaceChildren, except that it keeps each child that is unchanged or has selected text.
 // Children are matched by data-key, or else by text. A selected child that has changed gets data-outdated.
 export function updateChildren(parent, children) {
+  const focused = document.activeElement;
+  const focusedChild = [...parent.children].find((child) => child.contains(focused));
+  const focusIndex = focusedChild && listFocusable(focusedChild).indexOf(focused);
   const selection = getSelection();
   const range = selection.isCollapsed ? undefined : selection.getRangeAt(0);
   const selected = new Set([...parent.children].filter((child) => range?.intersectsNode(child)));
@@ -51,5 +70,10 @@ export function updateChildren(parent, children) {
     const next = previous ? previous.nextSibling : parent.firstChild;
     if (child !== next && !selected.has(child)) parent.insertBefore(child, next);
     previous = child;
+  }
+  // Replacing or moving a node also takes the keyboard focus from it.
+  if (focusedChild && document.activeElement !== focused) {
+    const successor = [...parent.children].find((child) => getKey(child) === getKey(focusedChild));
+    if (successor) listFocusable(successor)[focusIndex]?.focus({ preventScroll: true });
   }
 }

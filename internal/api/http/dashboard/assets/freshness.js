@@ -1,4 +1,4 @@
-import { createElement, getElement, setText, updateChildren } from "./dom.js";
+import { createElement, getElement, setMessage, setText, updateChildren } from "./dom.js";
 import { compareNames, formatAge } from "./format.js";
 import { createMemberLink, roles } from "./members.js";
 import { setSummary } from "./summary.js";
@@ -20,6 +20,6 @@ export function renderFreshness(snapshot, error) {
   getElement("outage").hidden = !isStale;
   if (!isStale) return;
   setSummary("error", "The cluster's state is unknown");
-  setText("error", `Cannot refresh from ${snapshot?.source.name ?? location.host}: ${error?.message ?? "no answer yet"}. The page keeps trying.`);
+  setMessage("error", `Cannot refresh from ${snapshot?.source.name ?? location.host}: ${error?.message ?? "no answer yet"}. The page keeps trying.`);
   if (snapshot) renderOtherMembers(snapshot);
 }

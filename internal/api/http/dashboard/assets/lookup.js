@@ -1,4 +1,4 @@
-import { getElement, setText } from "./dom.js";
+import { getElement, setMessage, setText } from "./dom.js";
 import { createEvent } from "./event.js";
 import { searchesByKind } from "./search.js";
 import { lookupEventCount, lookupStepMilliseconds } from "./tuning.js";
@@ -49,7 +49,7 @@ export class LookupPanel {
       if (search !== this.#search) return;
       if (error) {
         if (error.description) setText("lookup-status", error.description);
-        setText("lookup-error", `The lookup is incomplete: ${error.message}.`);
+        setMessage("lookup-error", `The lookup is incomplete: ${error.message}.`);
         isComplete = true;
       } else {
         setText("lookup-status", result.description);

@@ -1,7 +1,8 @@
-import { getElement, setText } from "./dom.js";
+import { getElement, setMessage, setText } from "./dom.js";
 
 const tokenKey = "quorlog-token";
 const refusalKey = "quorlog-refusal";
+const signOutKey = "quorlog-sign-out";
 
 export function getToken() {
   return sessionStorage.getItem(tokenKey);
@@ -15,7 +16,7 @@ function discardSession() {
 
 // requestSignIn handles the refusal of a request that had token, which is null before the first sign-in.
 export function requestSignIn(token, refusal) {
-  if (token) {
+  if (token || !document.querySelector("main").hidden) {
     sessionStorage.setItem(refusalKey, refusal);
     discardSession();
     location.reload();
@@ -32,9 +33,14 @@ export function isSignedOut() {
 }
 
 export function initializeSession() {
+  // The back/forward cache keeps this document, while another one in the tab can end the session.
+  window.addEventListener("pagehide", () => { document.body.hidden = true; });
+  window.addEventListener("pageshow", (event) => event.persisted && location.reload());
+  getElement("sign-out-note").hidden = !sessionStorage.getItem(signOutKey);
+  sessionStorage.removeItem(signOutKey);
   const refusal = sessionStorage.getItem(refusalKey);
   sessionStorage.removeItem(refusalKey);
-  setText("sign-in-error", refusal ? `Not signed in: ${refusal}` : "");
+  setMessage("sign-in-error", refusal ? `Not signed in: ${refusal}` : "");
   getElement("sign-in").addEventListener("submit", (event) => {
     event.preventDefault();
     sessionStorage.setItem(tokenKey, getElement("token").value.trim());
@@ -44,6 +50,7 @@ export function initializeSession() {
   getElement("sign-out").hidden = !getToken();
   getElement("sign-out").addEventListener("click", () => {
     discardSession();
+    sessionStorage.setItem(signOutKey, "true");
     history.replaceState(null, "", "./");
     location.reload();
   });

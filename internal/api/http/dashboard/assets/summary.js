@@ -1,5 +1,6 @@
-import { createElement, getElement, setText, updateChildren } from "./dom.js";
+import { createElement, createMessageNodes, getElement, setText, updateChildren } from "./dom.js";
 import { formatNames } from "./format.js";
+import { maxWarningCount } from "./tuning.js";
 
 const remediesByBlockerCause = {
   unreachable: "is unreachable. Start it, or repair the network.",
@@ -55,8 +56,12 @@ function describeCluster(snapshot) {
 // renderWarnings lists a warning once, with all members that report it.
 function renderWarnings(statuses) {
   const reports = statuses.flatMap(({ name, warnings = [] }) => warnings.map((warning) => ({ name, warning })));
-  const items = [...Map.groupBy(reports, (report) => report.warning)]
-    .map(([warning, group]) => createElement("li", {}, `${formatNames(group.map((report) => report.name))}: ${warning}`));
+  const lines = [...Map.groupBy(reports, (report) => report.warning)]
+    .map(([warning, group]) => `${formatNames(group.map((report) => report.name))}: ${warning}`);
+  if (lines.length > maxWarningCount) {
+    lines.splice(maxWarningCount, Infinity, `${lines.length - maxWarningCount} more warnings are in the members' \`/v1/status\`.`);
+  }
+  const items = lines.map((line) => createElement("li", {}, ...createMessageNodes(line)));
   updateChildren(getElement("warnings"), items);
 }
 
@@ -65,6 +70,6 @@ export function renderSummary(snapshot) {
   setSummary(severity, text);
   setText("source", [`As ${snapshot.source.name} sees it`, snapshot.source.version].filter(Boolean).join(" · "));
   getElement("remedy").hidden = steps.length === 0;
-  updateChildren(getElement("remedy-steps"), steps.map((step) => createElement("li", {}, step)));
+  updateChildren(getElement("remedy-steps"), steps.map((step) => createElement("li", {}, ...createMessageNodes(step))));
   renderWarnings(snapshot.statuses);
 }

@@ -1,4 +1,4 @@
-import { createElement, getElement, setText, updateChildren } from "./dom.js";
+import { createElement, getElement, setMessage, updateChildren } from "./dom.js";
 import { formatNumber } from "./format.js";
 import { maxTableRowCount } from "./tuning.js";
 
@@ -48,7 +48,7 @@ export class Table {
     const matches = this.#selectRows();
     table.hidden = matches.length === 0;
     updateChildren(table.tBodies[0], matches.slice(0, maxTableRowCount).map((row) => this.#createRow(row)));
-    setText(`${this.#id}-note`, [
+    setMessage(`${this.#id}-note`, [
       matches.length < this.#rows.length && `The filter matches ${formatNumber(matches.length)} of ${formatNumber(this.#rows.length)}.`,
       matches.length > maxTableRowCount && `The first ${maxTableRowCount} of ${formatNumber(matches.length)} are shown; the filter finds the others.`,
       this.#note,

@@ -13,6 +13,7 @@ export const slowMarkMilliseconds = 10_000;
 
 // These bound the layout work of one refresh, and the length of a line.
 export const maxTableRowCount = 100;
+export const maxWarningCount = 20;
 export const maxListedNameCount = 12;
 export const linkCountPerRole = 5;
 
