@@ -85,7 +85,7 @@ change nothing and read no newer event, also on a member that is cut off or paus
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		var record tokenstore.Record
 		err := runTokenSession(command.Context(), connection, func(ctx context.Context, session tokenSession) (err error) {
-			if record, _, err = session.findRecord(ctx, arguments[0], false); err != nil {
+			if record, err = session.findRecord(ctx, arguments[0], selectUnrevoked); err != nil {
 				return err
 			}
 			if record.ID == session.ownClaims.ID {

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/security/authority"
 	"github.com/quorlog/quorlog/internal/security/credentials"
-	"github.com/quorlog/quorlog/internal/state/tokenstore"
 )
 
 // issueOptions are the flags of the commands that sign a token.
@@ -35,7 +32,7 @@ func addIssueFlags(command *cobra.Command, defaultValidity string) *issueOptions
 }
 
 // issueToken gives the result of buildClaims a new ID and the expiry of --valid-for, and outputs its token.
-func (o *issueOptions) issueToken(command *cobra.Command, buildClaims func(ctx context.Context, session tokenSession, signingKeyID string) (auth.Claims, error)) error {
+func (o *issueOptions) issueToken(command *cobra.Command, buildClaims func(ctx context.Context, session tokenSession) (auth.Claims, error)) error {
 	if o.validity < 0 {
 		return fmt.Errorf("--valid-for is %s; use a positive duration such as 720h", o.validity)
 	}
@@ -44,7 +41,7 @@ func (o *issueOptions) issueToken(command *cobra.Command, buildClaims func(ctx c
 		if err != nil {
 			return err
 		}
-		claims, err := buildClaims(ctx, session, auth.ComputeKeyID(key.Public().(ed25519.PublicKey)))
+		claims, err := buildClaims(ctx, session)
 		if err != nil {
 			return err
 		}
@@ -90,7 +87,7 @@ func newTokenCreateCommand() *cobra.Command {
 		if err := validateClaims(claims, flags); err != nil {
 			return err
 		}
-		return options.issueToken(command, func(context.Context, tokenSession, string) (auth.Claims, error) { return claims, nil })
+		return options.issueToken(command, func(context.Context, tokenSession) (auth.Claims, error) { return claims, nil })
 	}
 	return command
 }
@@ -123,61 +120,25 @@ func newTokenRenewCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "renew ID|NAME",
 		Short: "Create a token with the name, scopes and limits of another",
-		Long:  "Create a token with the name, scopes and limits of another, and sign it with the current key. The other token stays valid.",
+		Long:  "Create a token with the name, scopes and limits of another, and sign it with the current key. The other token stays valid.\nNAME selects the newest token of that name.",
 		Args:  cobra.ExactArgs(1),
 	}
 	options := addIssueFlags(command, "until the other token expires")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		return options.issueToken(command, func(ctx context.Context, session tokenSession, signingKeyID string) (auth.Claims, error) {
-			record, matches, err := session.findRecord(ctx, arguments[0], true)
+		return options.issueToken(command, func(ctx context.Context, session tokenSession) (auth.Claims, error) {
+			record, err := session.findRecord(ctx, arguments[0], selectNewest)
 			switch {
 			case err != nil:
 			case record.Name == "" && !record.IsRevoked:
 				err = fmt.Errorf("no token has the ID %s; use an ID from `quorlog token list`", record.ID)
 			case record.IsRevoked:
 				// A script that renews every listed token must not undo a revocation.
-				err = fmt.Errorf("the token with ID %s is revoked; use `quorlog token create`", record.ID)
+				err = fmt.Errorf("the token with ID %s is revoked; use `quorlog token create`, or renew another ID from `quorlog token list`", record.ID)
 			case record.HasExpired(time.Now()) && options.validity == 0:
 				err = fmt.Errorf("the token with ID %s has expired; pass --valid-for", record.ID)
-			default:
-				err = cmp.Or(validateRenewal(record, matches, options.validity, time.Now()), validateKeyChange(record, matches, signingKeyID, time.Now()))
 			}
 			return record.Claims, err
 		})
 	}
 	return command
-}
-
-// validateRenewal returns an error if another record in matches, which the same name selects, contradicts the renewal of selected.
-// validity is --valid-for. If it is 0, the new token expires with selected, and so extends no access.
-func validateRenewal(selected tokenstore.Record, matches []tokenstore.Record, validity time.Duration, now time.Time) error {
-	for _, other := range matches {
-		// A revoked token without an expiry is no result of --valid-for, so a valid one with an expiry counts as its replacement.
-		isSuccessor := other.ExpiresAt.After(selected.ExpiresAt) && !selected.ExpiresAt.IsZero() || other.ExpiresAt.IsZero() && selected.HasExpired(now)
-		switch {
-		case validity > 0 && other.IsRevoked && isSuccessor:
-			return fmt.Errorf("the token %s with ID %s is revoked, and no unrevoked one of that name expires as late; to renew one regardless, use its ID from `quorlog token list`", other.Name, other.ID)
-		case validity == 0 && !other.IsRevoked && !other.ExpiresAt.Equal(selected.ExpiresAt):
-			return fmt.Errorf("the tokens named %s expire at different times; pass --valid-for, or use an ID from `quorlog token list`", other.Name)
-		}
-	}
-	return nil
-}
-
-// validateKeyChange returns an error if selected has another key than signingKeyID, and a revoked record in matches has that key and no replacement with it.
-// Such a renewal extends access even without --valid-for, because a rotation ends the validity of selected.
-func validateKeyChange(selected tokenstore.Record, matches []tokenstore.Record, signingKeyID string, now time.Time) error {
-	if selected.KeyID == signingKeyID {
-		return nil
-	}
-	for _, revoked := range matches {
-		isReplacement := func(other tokenstore.Record) bool {
-			expiresAsLate := !revoked.ExpiresAt.IsZero() && !other.ExpiresAt.Before(revoked.ExpiresAt)
-			return !other.IsRevoked && other.KeyID == signingKeyID && (!other.HasExpired(now) || expiresAsLate)
-		}
-		if revoked.IsRevoked && revoked.KeyID == signingKeyID && !slices.ContainsFunc(matches, isReplacement) {
-			return fmt.Errorf("the token %s with ID %s is revoked, and no valid one of that name has the signing key %s; to renew one regardless, use its ID from `quorlog token list`", revoked.Name, revoked.ID, signingKeyID)
-		}
-	}
-	return nil
 }

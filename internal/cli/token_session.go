@@ -114,44 +114,48 @@ func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, key e
 	return token, nil
 }
 
-// findRecord prefers a token that is not revoked. It does not quote an unknown idOrName, which may be a token.
-// If mergesRenewals, a name may have several such tokens with equal scopes and limits, and the one that expires last is returned.
-func (s tokenSession) findRecord(ctx context.Context, idOrName string, mergesRenewals bool) (selected tokenstore.Record, matches []tokenstore.Record, err error) {
+// recordSelector chooses among the records of one name, of which there is at least one.
+type recordSelector func([]tokenstore.Record) (selected tokenstore.Record, isUnambiguous bool)
+
+// findRecord does not quote an unknown idOrName, which may be a token.
+func (s tokenSession) findRecord(ctx context.Context, idOrName string, selectRecord recordSelector) (tokenstore.Record, error) {
 	records, err := s.ListRecords(ctx)
 	if err != nil {
-		return tokenstore.Record{}, nil, err
+		return tokenstore.Record{}, err
 	}
 	records = slices.DeleteFunc(records, func(record tokenstore.Record) bool {
 		return record.ID.String() != idOrName && (record.Name != idOrName || idOrName == "")
 	})
-	unrevoked := slices.DeleteFunc(slices.Clone(records), func(record tokenstore.Record) bool { return record.IsRevoked })
-	if mergesRenewals {
-		unrevoked = mergeRenewals(unrevoked)
-	}
-	switch id, isID := auth.ParseTokenID(idOrName); {
-	case len(records) == 0 && isID:
+	if len(records) > 0 {
+		if selected, isUnambiguous := selectRecord(records); isUnambiguous {
+			selected.CreationIndex = 0 // A voter of v0.3.0 would refuse the record.
+			return selected, nil
+		}
+	} else if id, isID := auth.ParseTokenID(idOrName); isID {
 		// Members accept an unlisted admin token from `quorlog init`, so its ID must be revocable.
-		return tokenstore.Record{Claims: auth.Claims{ID: id}}, nil, nil
-	case len(records) == 0 || len(unrevoked) > 1:
-		return tokenstore.Record{}, nil, fmt.Errorf("%d tokens have that ID or name; use an ID from `quorlog token list`", len(records))
+		return tokenstore.Record{Claims: auth.Claims{ID: id}}, nil
 	}
-	return append(unrevoked, records...)[0], records, nil
+	return tokenstore.Record{}, fmt.Errorf("%d tokens have that ID or name; use an ID from `quorlog token list`", len(records))
 }
 
-// mergeRenewals returns only the record that expires last if all have the same name, scopes and limits, and otherwise all.
-func mergeRenewals(records []tokenstore.Record) []tokenstore.Record {
-	if len(records) == 0 {
-		return nil
-	}
-	latest := records[0]
+// selectUnrevoked is a recordSelector that needs all other records to be revoked.
+func selectUnrevoked(records []tokenstore.Record) (tokenstore.Record, bool) {
+	unrevoked := slices.DeleteFunc(slices.Clone(records), func(record tokenstore.Record) bool { return record.IsRevoked })
+	return append(unrevoked, records...)[0], len(unrevoked) <= 1
+}
+
+// selectNewest is a recordSelector that needs the unrevoked records to have equal permissions. Among records
+// of unknown order, it takes a revoked one, or else the one that expires first, which extends access least.
+func selectNewest(records []tokenstore.Record) (tokenstore.Record, bool) {
+	newest := records[0]
 	for _, record := range records[1:] {
-		if record.Name != latest.Name || !reflect.DeepEqual(record.Limits, latest.Limits) ||
-			!slices.Equal(slices.Sorted(slices.Values(record.Scopes)), slices.Sorted(slices.Values(latest.Scopes))) {
-			return records
-		}
-		if !latest.ExpiresAt.IsZero() && !record.HasExpired(latest.ExpiresAt) {
-			latest = record
+		expiresEarlier := !record.ExpiresAt.IsZero() && !newest.HasExpired(record.ExpiresAt)
+		if record.CreationIndex > newest.CreationIndex || record.CreationIndex == newest.CreationIndex && !newest.IsRevoked && (record.IsRevoked || expiresEarlier) {
+			newest = record
 		}
 	}
-	return []tokenstore.Record{latest}
+	return newest, newest.IsRevoked || !slices.ContainsFunc(records, func(record tokenstore.Record) bool {
+		return !record.IsRevoked && (record.Name != newest.Name || !reflect.DeepEqual(record.Limits, newest.Limits) ||
+			!slices.Equal(slices.Sorted(slices.Values(record.Scopes)), slices.Sorted(slices.Values(newest.Scopes))))
+	})
 }

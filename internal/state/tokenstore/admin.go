@@ -27,7 +27,7 @@ func (a Admin) PutRecord(ctx context.Context, record Record) error {
 
 // ListRecords returns the records, sorted by ID.
 func (a Admin) ListRecords(ctx context.Context) ([]Record, error) {
-	return a.callAnyVoter(ctx, kindList, nil)
+	return a.callAnyVoter(ctx, kindList, []byte{1})
 }
 
 // callAnyVoter retries until ctx ends.

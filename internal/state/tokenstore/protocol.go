@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
@@ -21,7 +22,7 @@ import (
 //	kindFetch             at most one kindUnconfirmedIDs: revoked token ID 8 bytes..., and then kindConfirmedList:
 //	                      batch index uvarint | revoked token IDs bytes | other listed token IDs bytes
 //	kindPut record        kindRecords, empty
-//	kindList              kindRecords record...
+//	kindList [1 u8]       kindRecords record..., with creation indexes only if the request has that byte, which v0.3.0 ignores
 //	kindFindStored ID     kindRecords record..., committed or not. Between voters.
 //
 // Any request may be answered with kindProblem.
@@ -39,17 +40,36 @@ const (
 
 // Record is what the cluster stores about a token:
 //
-//	claims version u8 | revoked u8 | claims
+//	claims version u8 | flags u8 | [creation index uvarint] | claims
 //
-// A revocation keeps the length, so a full store never refuses one for a listed token.
+// Only a revocation at feature level 4 stores the creation index, because the entry of an unrevoked
+// token is written once, and has it as its version.
 type Record struct {
 	auth.Claims
 	IsRevoked bool `json:"revoked"`
+	// CreationIndex orders the tokens of a name. It is the batch that listed the token, or if that is unknown, the one
+	// that revoked it. It is 0 in the list from a voter of v0.3.0.
+	CreationIndex event.Index `json:"creation_index,omitempty"`
 }
 
+// The flags of a Record.
+const (
+	flagRevoked uint8 = 1 << iota
+	flagCreationIndex
+)
+
 func (r Record) encode() []byte {
-	encoder := wire.Encoder{Buffer: []byte{byte(r.GetVersion())}}
-	encoder.PutBool(r.IsRevoked)
+	var flags uint8
+	if r.IsRevoked {
+		flags |= flagRevoked
+	}
+	if r.CreationIndex != 0 {
+		flags |= flagCreationIndex
+	}
+	encoder := wire.Encoder{Buffer: []byte{byte(r.GetVersion()), flags}}
+	if r.CreationIndex != 0 {
+		encoder.PutUvarint(uint64(r.CreationIndex))
+	}
 	r.Encode(&encoder)
 	return encoder.Buffer
 }
@@ -57,10 +77,25 @@ func (r Record) encode() []byte {
 func decodeRecords(payload []byte) ([]Record, error) {
 	decoder, records := wire.NewDecoder(payload), []Record{}
 	for decoder.Len() > 0 {
-		version := auth.ClaimsVersion(decoder.ReadUint8())
-		records = append(records, Record{IsRevoked: decoder.ReadBool(), Claims: auth.DecodeClaims(decoder, version)})
+		version, flags := auth.ClaimsVersion(decoder.ReadUint8()), decoder.ReadUint8()
+		if flags > flagRevoked|flagCreationIndex {
+			decoder.Failf("a token record has the flags %#x", flags)
+		}
+		record := Record{IsRevoked: flags&flagRevoked != 0}
+		if flags&flagCreationIndex != 0 {
+			record.CreationIndex = event.Index(decoder.ReadUvarint())
+		}
+		record.Claims = auth.DecodeClaims(decoder, version)
+		records = append(records, record)
 	}
 	return records, decoder.Finish()
+}
+
+// decodeEntry always sets CreationIndex.
+func decodeEntry(entry service.StateEntry) (Record, error) {
+	record, err := decodeRecord(entry.Value)
+	record.CreationIndex = cmp.Or(record.CreationIndex, entry.Version)
+	return record, err
 }
 
 func decodeRecord(payload []byte) (Record, error) {

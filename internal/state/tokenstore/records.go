@@ -1,8 +1,10 @@
 package tokenstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
@@ -25,17 +27,20 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	if record.RequiresRequestID && s.GetFeatureLevel() < wire.FeatureLevel4 {
 		return problem.Errorf(problem.InvalidRequest, "--require-request-id needs feature level 4; upgrade the members that `quorlog status` names")
 	}
-	write := service.StateWrite{Key: keyPrefix + record.ID.String(), Value: encoded}
-	if !record.IsRevoked {
-		// The key must be absent, or a delayed registration would undo a revocation.
-		write.Condition = event.StateCondition{Key: write.Key}
+	if record.CreationIndex, err = s.findCreationIndex(ctx, record); err != nil {
+		return err
 	}
-	_, err = s.State.WriteState(ctx, write)
+	err = s.writeRecord(ctx, record)
+	// Without the index a revocation keeps the record's length, so a full store never refuses one for a listed token.
+	if errors.Is(err, problem.TooLarge) && record.CreationIndex != 0 {
+		record.CreationIndex = 0
+		err = s.writeRecord(ctx, record)
+	}
 	for errors.Is(err, problem.TooLarge) {
 		if err := s.deleteObsoleteRecord(ctx); err != nil {
 			return err
 		}
-		_, err = s.State.WriteState(ctx, write)
+		err = s.writeRecord(ctx, record)
 	}
 	if errors.Is(err, problem.VersionConflict) {
 		return nil
@@ -43,6 +48,29 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	if err == nil && record.IsRevoked {
 		s.Authenticator.AddRevocations([]auth.TokenID{record.ID})
 	}
+	return err
+}
+
+// findCreationIndex returns the index to store in record, or 0. A member of v0.3.0 would skip a revocation that has one.
+func (s *Server) findCreationIndex(ctx context.Context, record Record) (event.Index, error) {
+	if !record.IsRevoked || s.GetFeatureLevel() < wire.FeatureLevel4 {
+		return 0, nil
+	}
+	entry, err := s.State.GetEntry(ctx, keyPrefix+record.ID.String())
+	if err != nil && !errors.Is(err, problem.NotFound) {
+		return 0, err
+	}
+	listed, _ := decodeEntry(entry) // An absent entry has version 0.
+	return listed.CreationIndex, nil
+}
+
+func (s *Server) writeRecord(ctx context.Context, record Record) error {
+	write := service.StateWrite{Key: keyPrefix + record.ID.String(), Value: record.encode()}
+	if !record.IsRevoked {
+		// The key must be absent, or a delayed registration would undo a revocation.
+		write.Condition = event.StateCondition{Key: write.Key}
+	}
+	_, err := s.State.WriteState(ctx, write)
 	return err
 }
 
@@ -63,6 +91,8 @@ func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
 		return err
 	}
 	entries, logPosition := s.Replica.List(keyPrefix)
+	// The oldest goes first, so that an obsolete token does not become the newest of its name when a later revocation is deleted.
+	entries = slices.SortedFunc(slices.Values(entries), func(a, b service.StateEntry) int { return cmp.Compare(a.Version, b.Version) })
 	for _, entry := range entries {
 		record, err := decodeRecord(entry.Value)
 		if err == nil && (record.hasExceededRetention(time.Now(), logPosition.Timestamp.Time()) || record.KeyID != "" && !s.Authenticator.HasKey(record.KeyID)) {
@@ -77,10 +107,17 @@ func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
 	return problem.Errorf(problem.TooLarge, "the list of tokens is full with %d entries; rotate the token key, which frees those of the old key", len(entries))
 }
 
-func (s *Server) listEncodedRecords(ctx context.Context) (encoded []byte, err error) {
+func (s *Server) listEncodedRecords(ctx context.Context, hasCreationIndexes bool) (encoded []byte, err error) {
 	entries, err := s.State.ListState(ctx, keyPrefix)
 	for _, entry := range entries {
-		encoded = append(encoded, entry.Value...)
+		record, err := decodeEntry(entry)
+		if err != nil {
+			return nil, err
+		}
+		if !hasCreationIndexes {
+			record.CreationIndex = 0
+		}
+		encoded = append(encoded, record.encode()...)
 	}
 	return encoded, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
@@ -48,5 +49,15 @@ func TestUnrevokedRecordIsObsoleteAtItsExpiry(t *testing.T) {
 	record := Record{Claims: auth.Claims{ExpiresAt: expiry}}
 	if !record.hasExceededRetention(expiry, expiry) || record.hasExceededRetention(expiry, expiry.Add(-time.Second)) {
 		t.Error("expected the record to be obsolete exactly when both times have reached its expiry")
+	}
+}
+
+func TestCreationIndexDefaultsToTheEntryVersion(t *testing.T) {
+	for stored, expected := range map[event.Index]event.Index{0: 500, 300: 300} {
+		value := Record{Claims: auth.Claims{Name: "depot"}, IsRevoked: true, CreationIndex: stored}.encode()
+		record, err := decodeEntry(service.StateEntry{Value: value, Version: 500})
+		if err != nil || record.CreationIndex != expected || !record.IsRevoked || record.Name != "depot" {
+			t.Errorf("with the stored index %d, the record is %+v with error %v; expected the index %d", stored, record, err, expected)
+		}
 	}
 }

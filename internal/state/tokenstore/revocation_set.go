@@ -70,7 +70,11 @@ func (s RevocationSet) ListWrites(machine *logstate.Machine) (writes []event.Sta
 			if err != nil || record.IsRevoked {
 				continue
 			}
+			// Without CreationIndex the record keeps its length and suits every feature level. It then counts as created now.
 			record.IsRevoked = true
+			value = record.encode()
+		} else if record, err := decodeRecord(value); err == nil {
+			record.CreationIndex = 0
 			value = record.encode()
 		}
 		if value != nil {

@@ -76,7 +76,7 @@ func (s *Server) serveRequest(ctx context.Context, conn *transport.Conn, request
 	case request.Kind == kindPut:
 		err = s.putRecord(ctx, request.Payload)
 	case request.Kind == kindList:
-		if reply, err = s.listEncodedRecords(ctx); err == nil {
+		if reply, err = s.listEncodedRecords(ctx, len(request.Payload) > 0); err == nil {
 			err = conn.Grant().RequireLease()
 		}
 	default:
