@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/internal/security/authority"
+	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
 var rotatedKinds = []string{"ca", "gossip", "token"}
@@ -68,11 +70,20 @@ After each step, copy the files to every member and send it SIGHUP.`,
 	}
 	directory, readCA := addAuthorityFlag(command), addCAFlags(command)
 	kinds := command.Flags().StringSlice("only", rotatedKinds, "with prepare: `KIND,...` of the keys to replace")
+	oldChainPath := command.Flags().String("old-ca-chain", "", "with --ca-cert: PEM `FILE` with the issuers of the current and former CAs, up to their roots")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		step := authority.Step(arguments[0])
 		rotation, err := buildRotation(*kinds, readCA)
 		if err != nil {
 			return err
+		}
+		if *oldChainPath != "" {
+			if rotation.CA == nil {
+				return errors.New("--old-ca-chain applies to prepare with --ca-cert; remove it")
+			}
+			if rotation.OldIssuers, err = credentials.ReadPEMFile(*oldChainPath, credentials.CertificateBlock, x509.ParseCertificate); err != nil {
+				return fmt.Errorf("--old-ca-chain: %w", err)
+			}
 		}
 		if step != authority.StepPrepare && (rotation.CA != nil || command.Flags().Changed("only")) {
 			return fmt.Errorf("--only and --ca-cert apply to prepare, and %q continues what it selected; remove them", step)

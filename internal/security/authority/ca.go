@@ -21,6 +21,8 @@ type CA struct {
 	Certificates [][]byte `json:"certificates"`
 	// Key is nil if the CA signs elsewhere.
 	Key []byte `json:"key"`
+	// Generation is in the certificates that this CA issues.
+	Generation credentials.Generation `json:"generation,omitempty"`
 }
 
 // ReadCA reads an operator's own CA. keyPath may be empty.

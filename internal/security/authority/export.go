@@ -24,7 +24,9 @@ func (a *Authority) saveAndExport() error {
 		return err
 	}
 	var caPEM, verifiersPEM []byte
+	var generations []credentials.Generation
 	for _, ca := range a.state.CAs {
+		generations = append(generations, ca.Generation)
 		caPEM = append(caPEM, encodePEM(credentials.CertificateBlock, ca.Certificates...)...)
 	}
 	for _, seed := range a.state.TokenSeeds {
@@ -40,8 +42,9 @@ func (a *Authority) saveAndExport() error {
 			gossipPEMs[role] = append(gossipPEMs[role], encodePEM(credentials.GossipKeyBlock, credentials.DeriveGossipKey(secret, role))...)
 		}
 	}
+	memberCAPEM := append(credentials.EncodeGenerations(generations), caPEM...)
 	for _, member := range a.state.Members {
-		contents := map[string][]byte{credentials.CAFileName: caPEM, credentials.TokenVerifiersFileName: verifiersPEM, credentials.GossipKeysFileName: gossipPEMs[member.Role]}
+		contents := map[string][]byte{credentials.CAFileName: memberCAPEM, credentials.TokenVerifiersFileName: verifiersPEM, credentials.GossipKeysFileName: gossipPEMs[member.Role]}
 		if err := writeDirectory(GetMemberDirectory(a.directory, member.Name), contents); err != nil {
 			return err
 		}

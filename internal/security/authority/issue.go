@@ -97,7 +97,8 @@ func (a *Authority) writeCertificate(member Member) error {
 func (a *Authority) newMemberTemplate(member Member) *x509.Certificate {
 	template := newTemplate(member.Name, a.state.Validity)
 	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	template.URIs = append(template.URIs, credentials.Subject{Cluster: a.state.Cluster, Role: member.Role, Name: member.Name}.URI())
+	subject := credentials.Subject{Cluster: a.state.Cluster, Role: member.Role, Name: member.Name, Generation: a.state.CAs[0].Generation}
+	template.URIs = append(template.URIs, subject.URI())
 	for _, host := range slices.Concat(member.Hosts, []string{member.Name, "localhost", "127.0.0.1", "::1"}) {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)

@@ -1,8 +1,12 @@
 package authority
 
 import (
+	"crypto/x509"
+	"encoding/hex"
 	"fmt"
 	"slices"
+
+	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
 // Step is a part of a rotation. Every member must have loaded the result of one step before any
@@ -26,6 +30,8 @@ type Rotation struct {
 	ReplacesCA, ReplacesGossipKey, ReplacesTokenKey bool
 	// CA, unless nil, is used instead of a generated one.
 	CA *CA
+	// OldIssuers completes the chains of the current and the former CAs, which CA needs.
+	OldIssuers []*x509.Certificate
 }
 
 // RunRotationStep performs step, which must follow the previous one. Only StepPrepare uses rotation.
@@ -66,10 +72,13 @@ func (a *Authority) addGenerations(rotation Rotation) error {
 		a.state.TokenSeeds = append(a.state.TokenSeeds, generateSecret())
 	}
 	if rotation.ReplacesCA {
-		if err := a.checkSuccessor(rotation.CA); err != nil {
+		if err := a.checkSuccessor(rotation.CA, rotation.OldIssuers); err != nil {
 			return err
 		}
-		return a.addCA(rotation.CA)
+		if err := a.addCA(rotation.CA); err != nil {
+			return err
+		}
+		a.state.CAs[1].Generation = credentials.Generation(hex.EncodeToString(generateSecret()[:6]))
 	}
 	return nil
 }

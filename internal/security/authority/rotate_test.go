@@ -3,12 +3,14 @@ package authority
 import (
 	"crypto/ecdsa"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,7 +84,7 @@ func TestRotationRefusesAFormerCA(t *testing.T) {
 			t.Fatal(err)
 		}
 		isFormer := next == first || next == root
-		if err := issuer.RunRotationStep(StepPrepare, Rotation{ReplacesCA: true, CA: next}); (err != nil) != isFormer {
+		if err := issuer.RunRotationStep(StepPrepare, Rotation{ReplacesCA: true, CA: next, OldIssuers: parseCAs(t, root)}); (err != nil) != isFormer {
 			t.Errorf("prepare returned %v, expected a refusal to be %t", err, isFormer)
 		}
 	}
@@ -122,31 +124,61 @@ func TestRotationRefusesAnIntermediateThatSignedMembers(t *testing.T) {
 	}
 }
 
-func TestRotationRefusesAPossibleAncestorOfAnIncompleteChain(t *testing.T) {
+func parseCAs(t *testing.T, cas ...*CA) (certificates []*x509.Certificate) {
+	for _, ca := range cas {
+		certificate, err := x509.ParseCertificate(ca.Certificates[0])
+		requireNoError(t, err)
+		certificates = append(certificates, certificate)
+	}
+	return certificates
+}
+
+func TestRotationNeedsTheOldChainUpToItsRoot(t *testing.T) {
 	root := createTestCA(t, "root", nil)
 	policy, other := createTestCA(t, "policy", root), createTestCA(t, "other", nil)
 	first, second := createTestCA(t, "first", policy), createTestCA(t, "second", root)
-	concatenate := func(cas ...*CA) *CA {
-		chain := &CA{}
-		for _, ca := range cas {
-			chain.Certificates = append(chain.Certificates, ca.Certificates...)
-		}
-		return chain
-	}
 	for name, test := range map[string]struct {
-		current, next *CA
-		isAccepted    bool
+		oldIssuers []*CA
+		next       *CA
+		isAccepted bool
 	}{
-		"chain to the root":            {first, concatenate(second, root), false},
-		"root that signs elsewhere":    {first, concatenate(root), false},
-		"intermediate alone":           {first, concatenate(second), true},
-		"self-signed with its key":     {first, other, true},
-		"chain after a complete chain": {concatenate(first, policy, root), concatenate(createTestCA(t, "third", other), other), true},
+		"root without the chain":             {nil, root, false},
+		"intermediate without the chain":     {nil, second, false},
+		"part of the chain":                  {[]*CA{policy}, second, false},
+		"another root with the same name":    {[]*CA{policy, createTestCA(t, "root", nil)}, second, false},
+		"root with the chain":                {[]*CA{policy, root}, root, false},
+		"intermediate with the chain":        {[]*CA{root, policy}, second, true},
+		"intermediate that is in the bundle": {[]*CA{second, policy, root}, second, true},
+		"unrelated root with the chain":      {[]*CA{policy, root}, other, true},
 	} {
-		issuer, err := Create(t.TempDir(), test.current, time.Hour)
+		issuer, err := Create(t.TempDir(), first, time.Hour)
 		requireNoError(t, err)
-		if err := issuer.RunRotationStep(StepPrepare, Rotation{ReplacesCA: true, CA: test.next}); (err == nil) != test.isAccepted {
+		err = issuer.RunRotationStep(StepPrepare, Rotation{ReplacesCA: true, CA: test.next, OldIssuers: parseCAs(t, test.oldIssuers...)})
+		if (err == nil) != test.isAccepted {
 			t.Errorf("%s has error %v, expected acceptance to be %t", name, err, test.isAccepted)
+		}
+	}
+}
+
+func TestMembersRefuseTheOldGenerationWhateverItsChain(t *testing.T) {
+	first, second, directory := createTestCA(t, "first", nil), createTestCA(t, "second", nil), t.TempDir()
+	issuer, err := Create(directory, first, time.Hour)
+	requireNoError(t, err)
+	requireNoError(t, issuer.IssueCredentials([]Member{{Name: "a", Role: service.RoleVoter}}))
+	member, err := credentials.LoadMember(GetMemberDirectory(directory, "a"), service.RoleVoter, "a")
+	requireNoError(t, err)
+	// The new CA has cross-signed the old one, which no file in the directory shows.
+	template := parseCAs(t, first)[0]
+	crossCertificate, err := second.signCertificate(template, template.PublicKey.(*ecdsa.PublicKey))
+	requireNoError(t, err)
+	oldChain, err := x509.ParseCertificates(slices.Concat(member.NewDialConfig().Certificates[0].Certificate[0], crossCertificate))
+	requireNoError(t, err)
+	for _, step := range []Step{StepPrepare, StepActivate, StepFinish} {
+		requireNoError(t, issuer.RunRotationStep(step, Rotation{ReplacesCA: true, CA: second}))
+		requireNoError(t, member.Reload())
+		err := member.NewMemberAcceptConfig().VerifyConnection(tls.ConnectionState{PeerCertificates: oldChain})
+		if (err != nil && strings.Contains(err.Error(), "CA generation initial")) != (step == StepFinish) || member.IsStillTrusted(oldChain, time.Now()) == (step == StepFinish) {
+			t.Errorf("after %s the old certificate has the error %v, expected a refusal of its generation only after finish", step, err)
 		}
 	}
 }

@@ -8,18 +8,21 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
 // checkSuccessor returns an error if a certificate of the current or a former CA could be valid under successor,
 // which may be nil. Every certificate of a CA is a trust anchor, and a peer may send any intermediate.
-func (a *Authority) checkSuccessor(successor *CA) error {
+// Members also check the generation, but clients rely on this alone.
+func (a *Authority) checkSuccessor(successor *CA, oldIssuers []*x509.Certificate) error {
 	recordError := a.recordIntermediates(a.state.Members)
 	if successor == nil {
 		return nil // A generated CA has signed nothing.
 	}
 	previous, previousError := x509.ParseCertificates(slices.Concat(a.listKnownCertificates()...))
+	previous, chainError := a.completeChains(previous, oldIssuers)
 	anchors, anchorError := x509.ParseCertificates(slices.Concat(successor.Certificates...))
 	for _, anchor := range anchors {
 		if slices.ContainsFunc(previous, func(certificate *x509.Certificate) bool {
@@ -30,27 +33,30 @@ func (a *Authority) checkSuccessor(successor *CA) error {
 				"or install a renewed certificate of the current CA with `quorlog credentials renew --ca-cert FILE`", anchor.Subject.CommonName)
 		}
 	}
-	return errors.Join(recordError, previousError, anchorError, checkUnknownIssuers(previous, anchors, successor.Key != nil))
+	return errors.Join(recordError, previousError, anchorError, chainError)
 }
 
-// checkUnknownIssuers applies if a chain in previous does not reach its root, so that an anchor may be further up that chain.
-// It refuses the anchors that typically are: the issuer of another anchor, and a root that signs elsewhere.
-func checkUnknownIssuers(previous, anchors []*x509.Certificate, hasKey bool) error {
-	index := slices.IndexFunc(previous, func(certificate *x509.Certificate) bool {
-		return !slices.ContainsFunc(previous, func(issuer *x509.Certificate) bool { return bytes.Equal(issuer.RawSubject, certificate.RawIssuer) })
-	})
-	if index < 0 {
-		return nil
-	}
-	for _, anchor := range anchors {
-		if slices.ContainsFunc(anchors, func(certificate *x509.Certificate) bool {
-			return bytes.Equal(anchor.RawSubject, certificate.RawIssuer) && (certificate != anchor || !hasKey)
-		}) {
-			return fmt.Errorf("--ca-cert has the certificate %q, which may be above %q, the issuer of the current or former CA %q, so the old certificates could be valid after finish; "+
-				"pass only a new intermediate without its issuers", anchor.Subject.CommonName, previous[index].Issuer.CommonName, previous[index].Subject.CommonName)
+// completeChains records the candidates that are above a certificate in known, and returns known with them.
+// It fails if an unexpired certificate has no chain to a root, because any CA could then be above it.
+func (a *Authority) completeChains(known, candidates []*x509.Certificate) (completed []*x509.Certificate, err error) {
+	for index := 0; index < len(known); index++ {
+		certificate := known[index]
+		isIssuer := func(issuer *x509.Certificate) bool {
+			return bytes.Equal(issuer.RawSubject, certificate.RawIssuer) &&
+				issuer.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature) == nil
+		}
+		for _, candidate := range candidates {
+			if isIssuer(candidate) && !slices.ContainsFunc(known, candidate.Equal) {
+				known = append(known, candidate)
+				a.recordCertificate(candidate.Raw)
+			}
+		}
+		if err == nil && !slices.ContainsFunc(known, isIssuer) && time.Now().Before(certificate.NotAfter) {
+			err = fmt.Errorf("the current or former CA %q was issued by %q, whose certificate is unknown, so --ca-cert may be above it and keep the old certificates valid; "+
+				"pass that certificate and its issuers up to the root as --old-ca-chain FILE", certificate.Subject.CommonName, certificate.Issuer.CommonName)
 		}
 	}
-	return nil
+	return known, err
 }
 
 func (a *Authority) listKnownCertificates() (certificates [][]byte) {

@@ -57,7 +57,7 @@ func (m *Member) replaceFiles() error {
 	if err != nil {
 		return err
 	}
-	if files.subject != subject {
+	if files.subject.Cluster != subject.Cluster {
 		return fmt.Errorf("%s has credentials of the cluster %q, expected %q", m.directory, files.subject.Cluster, subject.Cluster)
 	}
 	files.loadTime = time.Now()
@@ -77,10 +77,20 @@ func readMemberFiles(directory string, role service.Role, name string) (files *m
 	if files.subject.Role != role || files.subject.Name != name {
 		return nil, fmt.Errorf("%s is for the %s %q, and this member is the %s %q", certificatePath, files.subject.Role, files.subject.Name, role, name)
 	}
-	if files.authorities, err = ReadPEMFile(filepath.Join(directory, CAFileName), CertificateBlock, x509.ParseCertificate); err != nil {
+	caPath := filepath.Join(directory, CAFileName)
+	caPEM, err := ReadTextFile(caPath)
+	if err != nil {
 		return nil, err
 	}
-	files.verifier = verifier{roots: newCertificatePool(files.authorities), cluster: files.subject.Cluster}
+	if files.authorities, err = parsePEM(caPath, caPEM, CertificateBlock, x509.ParseCertificate); err != nil {
+		return nil, err
+	}
+	files.verifier = verifier{roots: newCertificatePool(files.authorities), cluster: files.subject.Cluster, generations: decodeGenerations(caPEM)}
+	// A CA that signs elsewhere may drop the generation. That must fail at activate, while the previous certificate is still accepted.
+	if len(files.generations) > 0 && files.subject.Generation != files.generations[0] {
+		return nil, fmt.Errorf("%s has the CA generation %s, and %s expects %s; copy both from the same rotation step, and keep the whole URI of member.csr when you sign it",
+			certificatePath, files.subject.Generation, caPath, files.generations[0])
+	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		if err := files.verifyCertificates(files.certificates, usage, time.Now()); err != nil {
 			return nil, fmt.Errorf("%s: %w", certificatePath, err)
@@ -130,7 +140,7 @@ func ReadTokenKey(path string) (ed25519.PrivateKey, error) {
 	return key, checkPrivateMode(path)
 }
 
-// Subject returns what this member's certificate states. It never changes.
+// Subject returns what this member's certificate states. Only its Generation can change.
 func (m *Member) Subject() Subject { return m.current.Load().subject }
 
 // GetLoadTime returns the time of the last successful Reload, or zero.

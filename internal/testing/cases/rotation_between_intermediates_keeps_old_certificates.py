@@ -37,7 +37,7 @@ def check_old_certificate_is_rejected():
     *remaining, leaked = cluster.voters
     stop_members([leaked], signal.SIGTERM)
     shutil.copytree(f"quorlog-credentials/members/{leaked.name}", "leaked")
-    for step in (["prepare", *create_ca("second", "root")], ["activate"], ["finish"]):
+    for step in (["prepare", *create_ca("second", "root"), *(["--old-ca-chain", "root.pem"] if IS_CONTROL else [])], ["activate"], ["finish"]):
         result = run_command(QUORLOG, "credentials", "rotate", *step)
         if step[0] == "prepare" and "without its issuers" in result.stderr:
             result = run_command(QUORLOG, "credentials", "rotate", "prepare", "--ca-cert", "second.pem", "--ca-key", "second-key.pem")

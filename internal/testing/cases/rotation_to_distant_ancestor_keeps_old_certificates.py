@@ -1,10 +1,12 @@
 #!/usr/bin/env -S python3 -B
 """Steps: a company has a root, a policy CA below it, and an issuing CA below that. `init` gets the issuing CA alone.
-The operator rotates to the root, with its key. CONTROL=1 rotates to another intermediate of the root.
-Expected: `prepare` refuses the CA, or a member's old certificate has no valid chain to the final ca.pem. It needs openssl."""
+The operator rotates to the root, with its key.
+Expected: `prepare` asks for the old CA's chain, and with it refuses the root. After a rotation to the other intermediate,
+a member's old certificate has no valid chain to the final ca.pem. It needs openssl."""
 import shutil
+from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, expect, run_case, run_command, run_required
+from harness import QUORLOG, expect, run_case, run_command, run_required
 
 
 def check_old_certificate_is_invalid():
@@ -15,8 +17,11 @@ def check_old_certificate_is_invalid():
         flags[name] = ["--ca-cert", f"{name}.pem", "--ca-key", f"{name}.key"]
     run_required(QUORLOG, "init", "--voters", "a", *flags["first"])
     shutil.copy("quorlog-credentials/members/a/member.pem", "leaked.pem")
-    if "old certificates" in run_command(QUORLOG, "credentials", "rotate", "prepare", *flags["second" if IS_CONTROL else "root"]).stderr:
-        return "prepare refuses the CA"
+    Path("chain.pem").write_text(Path("policy.pem").read_text() + Path("root.pem").read_text())
+    for chain_flags, expected in (([], "--old-ca-chain FILE"), (["--old-ca-chain", "chain.pem"], "old certificates would be valid")):
+        result = run_command(QUORLOG, "credentials", "rotate", "prepare", *flags["root"], *chain_flags)
+        expect(result.returncode and expected in result.stderr, f"`prepare` with the root and {chain_flags} exited with {result.returncode}: {result.stderr}")
+    run_required(QUORLOG, "credentials", "rotate", "prepare", *flags["second"], "--old-ca-chain", "chain.pem")
     for step in ("activate", "finish"):
         run_required(QUORLOG, "credentials", "rotate", step)
     result = run_command("openssl", "verify", "-partial_chain", "-CAfile", "quorlog-credentials/admin/ca.pem", "-untrusted", "first.pem", "-untrusted", "policy.pem", "leaked.pem")
