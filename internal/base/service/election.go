@@ -30,7 +30,7 @@ type ElectionOutcome string
 const (
 	// OutcomeElected means that a voter won a new term.
 	OutcomeElected ElectionOutcome = "elected"
-	// OutcomeTransferred means that a voter won a new term after the leader had resigned.
+	// OutcomeTransferred means that a voter won a new term after the leader had handed over its leadership.
 	OutcomeTransferred ElectionOutcome = "transferred"
 	// OutcomeDeclined means that the leader was suspected and kept its term.
 	OutcomeDeclined ElectionOutcome = "declined"
@@ -52,6 +52,7 @@ type Election struct {
 	NewTerm event.Term `json:"new_term,omitempty"`
 	Winner  string     `json:"winner,omitempty"`
 	// CommitGapMilliseconds is the winner's ElectionEvent.CommitGapMilliseconds, or else another voter's.
+	// It is 0 if no voter that answered saw both commits.
 	CommitGapMilliseconds float64 `json:"commit_gap_ms,omitempty"`
 	// Explanation describes Events in English, one step a line.
 	Explanation []string `json:"explanation"`

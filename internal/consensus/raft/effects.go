@@ -34,6 +34,7 @@ const (
 	NoticeLeaderSilent       NoticeKind = "leader_silent"
 	NoticeLeaderSuspected    NoticeKind = "leader_suspected"
 	NoticeLeaderResigned     NoticeKind = "leader_resigned"
+	NoticeSuccessorNamed     NoticeKind = "successor_named"
 	NoticeLeaderRecognized   NoticeKind = "leader_recognized"
 	NoticePreVoteStarted     NoticeKind = "pre_vote_started"
 	NoticePreVoteGranted     NoticeKind = "pre_vote_granted"

@@ -98,6 +98,9 @@ func (r *Replica) handleResign(message *Message) {
 	r.followCommit(message)
 	r.clearLeader(NoticeLeaderResigned)
 	r.following.hasResigned = true
+	if message.Successor != NoVoter {
+		r.addNotice(NoticeSuccessorNamed, message.Successor)
+	}
 	switch {
 	case message.Successor == r.config.Self && r.canLead():
 		r.startCampaign()

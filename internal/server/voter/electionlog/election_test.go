@@ -85,3 +85,42 @@ func TestTransferOfASlowLeaderIsOneEpisodeWithItsEvidence(t *testing.T) {
 		t.Errorf("episodes are %+v, expected one transfer that begins with %q", episodes, expected)
 	}
 }
+
+func TestGapIgnoresCommitsThatAVoterAppliesLate(t *testing.T) {
+	for hasRestarted, expected := range map[bool][]float64{true: nil, false: {9000}} {
+		recorder := NewRecorder("b", nil)
+		if !hasRestarted {
+			recorder.RecordNotice(raft.Notice{Kind: raft.NoticeLeaderRecognized, Term: 1}, "a")
+			recorder.RecordCommit(0, 1, 1)
+		}
+		recorder.RecordNotice(raft.Notice{Kind: raft.NoticeElected, Term: 2}, "")
+		recorder.RecordCommit(clock.Instant(8919*time.Millisecond), 1, 2)
+		recorder.RecordCommit(clock.Instant(9*time.Second), 2, 2)
+		var gaps []float64
+		for _, e := range recorder.ListEvents() {
+			if hasKind(e, kindFirstCommit) {
+				gaps = append(gaps, e.CommitGapMilliseconds)
+			}
+		}
+		if !slices.Equal(gaps, expected) {
+			t.Errorf("with hasRestarted = %t the gaps are %v ms, expected %v", hasRestarted, gaps, expected)
+		}
+	}
+}
+
+func TestEpisodeWithoutTheOldLeadersRecord(t *testing.T) {
+	events := []service.ElectionEvent{
+		{Time: time.UnixMilli(1000), Voter: "b", Term: 1, Kind: string(raft.NoticeLeaderResigned), Peer: "a"},
+		{Time: time.UnixMilli(8990), Voter: "c", Term: 2, Kind: string(raft.NoticeElected)},
+		{Time: time.UnixMilli(9000), Voter: "c", Term: 2, Kind: string(kindFirstCommit), CommitGapMilliseconds: 81},
+		{Time: time.UnixMilli(9001), Voter: "b", Term: 2, Kind: string(kindFirstCommit), CommitGapMilliseconds: 9001},
+		{Time: time.UnixMilli(60000), Voter: "d", Term: 2, Kind: string(kindFirstCommit), CommitGapMilliseconds: 60000},
+	}
+	if episodes := MergeEvents(events); len(episodes) != 1 || episodes[0].Outcome != service.OutcomeElected || episodes[0].CommitGapMilliseconds != 9001 {
+		t.Errorf("episodes are %+v, expected one election with a gap of 9001 ms", episodes)
+	}
+	events = append(events, service.ElectionEvent{Time: events[0].Time, Voter: "b", Term: 1, Kind: string(raft.NoticeSuccessorNamed), Peer: "c"})
+	if episodes := MergeEvents(events); len(episodes) != 1 || episodes[0].Outcome != service.OutcomeTransferred {
+		t.Errorf("episodes are %+v, expected one transfer", episodes)
+	}
+}

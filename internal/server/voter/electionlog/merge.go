@@ -3,6 +3,7 @@ package electionlog
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -118,14 +119,13 @@ func summarizeEpisode(term event.Term, leader string, events []service.ElectionE
 		if winner := getLeader(e); winner != "" && e.Term > term {
 			summary.NewTerm, summary.Winner = e.Term, winner
 		}
-		if hasKind(e, kindFirstCommit) && (summary.CommitGapMilliseconds == 0 || e.Voter == summary.Winner) {
-			summary.CommitGapMilliseconds = e.CommitGapMilliseconds
-		}
 	}
+	summary.CommitGapMilliseconds = selectCommitGap(events, summary.Winner)
 	hasResigned := containsKind(events, raft.NoticeTransferred, raft.NoticeLeaderResigned)
 	hasLostQuorum := containsKind(events, raft.NoticeQuorumLost)
 	switch {
-	case summary.Winner != "" && hasResigned && !hasLostQuorum:
+	// A leader also resigns when it loses its quorum, and forgets that when it restarts. So a transfer needs its own evidence.
+	case summary.Winner != "" && containsKind(events, raft.NoticeTransferred, raft.NoticeSuccessorNamed) && !hasLostQuorum:
 		summary.Outcome = service.OutcomeTransferred
 	case summary.Winner != "":
 		summary.Outcome = service.OutcomeElected
@@ -137,6 +137,25 @@ func summarizeEpisode(term event.Term, leader string, events []service.ElectionE
 		summary.Outcome = service.OutcomeUnresolved
 	}
 	return summary
+}
+
+// selectCommitGap returns the winner's measurement, or else the shortest, because a voter that was cut off measures its own absence.
+// It skips one that starts after the leader resigned: that voter was paused, and learned of the last commit late.
+func selectCommitGap(events []service.ElectionEvent, winner string) (gapMilliseconds float64) {
+	resignation := slices.IndexFunc(events, func(e service.ElectionEvent) bool {
+		return hasKind(e, raft.NoticeQuorumLost, raft.NoticeLeaderResigned)
+	})
+	for _, e := range events {
+		startTime := e.Time.Add(-time.Duration(e.CommitGapMilliseconds * float64(time.Millisecond)))
+		switch {
+		case !hasKind(e, kindFirstCommit) || resignation >= 0 && startTime.Sub(events[resignation].Time) > maxEventSpread:
+		case e.Voter == winner:
+			return e.CommitGapMilliseconds
+		case gapMilliseconds == 0 || e.CommitGapMilliseconds < gapMilliseconds:
+			gapMilliseconds = e.CommitGapMilliseconds
+		}
+	}
+	return gapMilliseconds
 }
 
 // isLeaderSupported reports whether the last event of any voter shows that it receives the leader's heartbeats.

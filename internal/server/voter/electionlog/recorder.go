@@ -26,10 +26,11 @@ type Recorder struct {
 	getEvidence    func() failover.Evidence
 	events, pauses []service.ElectionEvent
 
+	// recognizedTerm is the last term that this process has led, or whose leader it has followed.
 	recognizedTerm event.Term
 	// heartbeatAt is clock.Never from a suspicion until the next heartbeat.
 	heartbeatAt clock.Instant
-	// commitTerm is 0 until this process sees a commit.
+	// commitTerm is 0 until this process sees a commit of recognizedTerm.
 	commitTerm event.Term
 	commitAt   clock.Instant
 }
@@ -49,6 +50,8 @@ func (r *Recorder) RecordNotice(notice raft.Notice, peer string) {
 		if notice.Term == r.recognizedTerm {
 			added.Kind = string(kindLeaderHeardAgain)
 		}
+		r.recognizedTerm = notice.Term
+	case raft.NoticeElected:
 		r.recognizedTerm = notice.Term
 	}
 	r.events = appendBounded(r.events, added, maxEventCount)
@@ -78,6 +81,10 @@ func (r *Recorder) RecordHeartbeat(now clock.Instant, term event.Term, leader st
 
 // RecordCommit notes that a batch of batchTerm has committed while the voter is in currentTerm.
 func (r *Recorder) RecordCommit(now clock.Instant, batchTerm, currentTerm event.Term) {
+	// After a restart or a catch-up, a voter applies batches of earlier terms long after they committed.
+	if batchTerm != r.recognizedTerm {
+		return
+	}
 	if r.commitTerm != 0 && batchTerm > r.commitTerm && batchTerm == currentTerm {
 		added := r.newEvent(kindFirstCommit, batchTerm, "")
 		added.CommitGapMilliseconds = float64(now.Sub(r.commitAt).Microseconds()) / 1000
