@@ -14,7 +14,8 @@ import (
 const (
 	utf8BOM = "\xef\xbb\xbf"
 
-	unterminatedLineRemedy = "so its writer may have failed; repeat the input completely, or end the line with a newline to store it as it is"
+	unterminatedLineRemedy = "so its writer may have failed; repeat the input completely, end the line with a newline to store it as it is, " +
+		"or pass --whole to store all of the input as one event"
 )
 
 // emitFunc receives the data of one event, which is valid only during the call. lineNumber

@@ -24,7 +24,7 @@ func resolvePosition(command *cobra.Command, cluster *client.Client, position st
 	}
 	since, err := parseStartTime(position)
 	if err != nil {
-		return 0, fmt.Errorf("the position is %q; use an offset, an RFC 3339 time such as 2027-01-31T08:00:00Z, or end", position)
+		return 0, fmt.Errorf("the position is %q; use an offset, end, %s", position, timeFormats)
 	}
 	return findCursorPosition(command.Context(), cluster, since)
 }

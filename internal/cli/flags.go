@@ -120,10 +120,21 @@ func registerChoiceCompletions(command *cobra.Command) {
 	}
 }
 
+// timeFormats describes what parseStartTime accepts.
+const timeFormats = "an RFC 3339 time such as 2027-01-31T08:00:00Z, a date in UTC such as 2027-01-31, or an age such as 168h"
+
 // parseStartTime parses an RFC 3339 position in the log. It never returns the zero time, which
 // stands for an absent position and would start a tail at the end of the log.
 func parseStartTime(text string) (time.Time, error) {
-	parsed, err := time.Parse(time.RFC3339, text)
+	// A number without a unit is no age, although ParseDuration accepts "0".
+	if age, err := time.ParseDuration(text); err == nil && age > 0 {
+		return time.Now().Add(-age), nil
+	}
+	layout := time.RFC3339
+	if len(text) == len(time.DateOnly) {
+		layout = time.DateOnly
+	}
+	parsed, err := time.Parse(layout, text)
 	if parsed.IsZero() {
 		parsed = time.Unix(0, 0)
 	}

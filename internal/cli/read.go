@@ -30,8 +30,8 @@ func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
 	options := &readOptions{connection: addConnectionFlags(command), format: choice{formatRaw, []string{formatRaw, formatJSONLines}}}
 	flags := command.Flags()
 	flags.Uint64Var(&options.from, "from", 0, "first `OFFSET` to print (default "+defaultStart+")")
-	flags.String("since", "", "start at the first event at or after this RFC 3339 `TIME`, instead of --from")
-	flags.String("until", "", "exit before the first event at or after this RFC 3339 `TIME`")
+	flags.String("since", "", "start at the first event at or after `TIME` (RFC 3339, a date in UTC, or an age such as 168h), instead of --from")
+	flags.String("until", "", "exit before the first event at or after `TIME`, in a form of --since")
 	flags.Uint64Var(&options.limit, "limit", 0, "exit after `N` events (default no limit)")
 	flags.Var(&options.format, "format", "raw prints each event's bytes and a newline; jsonl prints all fields")
 	options.encoding = choice{string(eventjson.EncodingBase64), eventjson.ListEncodings()}

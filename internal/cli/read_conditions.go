@@ -56,7 +56,7 @@ func parseTimeFlag(flag *pflag.Flag) (time.Time, error) {
 	}
 	parsed, err := parseStartTime(flag.Value.String())
 	if err != nil {
-		return parsed, fmt.Errorf("--%s is %q; use an RFC 3339 time such as 2027-01-31T08:00:00Z", flag.Name, flag.Value)
+		return parsed, fmt.Errorf("--%s is %q; use %s", flag.Name, flag.Value, timeFormats)
 	}
 	return parsed, nil
 }
