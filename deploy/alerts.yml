@@ -61,12 +61,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is over 85% full, or fills within 6 hours."
-      - alert: QuorlogArchiveBehind
-        expr: quorlog_archive_failing == 1 or quorlog_archive_lag_seconds > 3600
+      - alert: QuorlogArchiveStopped
+        # The voters then hold the only copy of new events, and their disks fill.
+        expr: quorlog_archive_failing == 1
         for: 10m
-        labels: {severity: warning}
+        labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot use the archive, or it is an hour behind. Run `quorlog status`."
+          summary: "{{ $labels.instance }} cannot use the archive. Run `quorlog status`."
+      - alert: QuorlogArchiveBehind
+        expr: quorlog_archive_lag_seconds > 3600
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports that the archive is over an hour behind. Run `quorlog status`."
       - alert: QuorlogReplicaBehind
         expr: >
           quorlog_end_offset < scalar(max(quorlog_end_offset offset 5m))
@@ -96,6 +103,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: QuorlogTokensExpiring
+        expr: quorlog_expiring_tokens > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tokens of clients of {{ $labels.instance }} expire soon. Its /v1/status names them."
+      - alert: QuorlogExpiredTokenRefused
+        expr: increase(quorlog_token_refusals_total{reason="expired"}[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses clients whose tokens have expired. Its /v1/status names them."
+      - alert: QuorlogTokensRefused
+        # An open dashboard or a mistyped token causes a few refusals, and a client that keeps trying causes them for longer.
+        expr: increase(quorlog_token_refusals_total{reason!="expired"}[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing tokens that are {{ $labels.reason }}."
+      - alert: QuorlogKafkaRecordsMayBeLost
+        expr: increase(quorlog_kafka_unacknowledged_breaks_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A producer with acks=0 lost its connection to {{ $labels.instance }}, and may have lost records. Set acks=all."
       - alert: QuorlogWarning
         expr: quorlog_warnings > 0
         for: 10m

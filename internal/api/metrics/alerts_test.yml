@@ -62,3 +62,43 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: "The disk of a is over 85% full, or fills within 6 hours."}
+  - name: tokens expire, the archive stops and producers without acknowledgements break
+    interval: 1m
+    input_series:
+      - {series: 'quorlog_expiring_tokens{instance="a"}', values: 0x10 1x20}
+      - {series: 'quorlog_token_refusals_total{instance="a", reason="expired"}', values: 0x20 1x10}
+      - {series: 'quorlog_token_refusals_total{instance="a", reason="missing"}', values: 0x20 3x10}
+      - {series: 'quorlog_token_refusals_total{instance="a", reason="invalid"}', values: 0x10 1+1x20}
+      - {series: 'quorlog_kafka_unacknowledged_breaks_total{instance="a"}', values: 0x20 1x10}
+      - {series: 'quorlog_archive_failing{instance="a"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: QuorlogTokensExpiring}
+      - eval_time: 30m
+        alertname: QuorlogTokensExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Tokens of clients of a expire soon. Its /v1/status names them."}
+      - {eval_time: 9m, alertname: QuorlogExpiredTokenRefused}
+      - eval_time: 30m
+        alertname: QuorlogExpiredTokenRefused
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, reason: expired}
+            exp_annotations: {summary: "a refuses clients whose tokens have expired. Its /v1/status names them."}
+      - {eval_time: 9m, alertname: QuorlogTokensRefused}
+      - eval_time: 30m
+        alertname: QuorlogTokensRefused
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, reason: invalid}
+            exp_annotations: {summary: "a keeps refusing tokens that are invalid."}
+      - {eval_time: 9m, alertname: QuorlogKafkaRecordsMayBeLost}
+      - eval_time: 30m
+        alertname: QuorlogKafkaRecordsMayBeLost
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "A producer with acks=0 lost its connection to a, and may have lost records. Set acks=all."}
+      - {eval_time: 9m, alertname: QuorlogArchiveStopped}
+      - eval_time: 30m
+        alertname: QuorlogArchiveStopped
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a cannot use the archive. Run `quorlog status`."}

@@ -22,6 +22,7 @@ type Authenticator struct {
 	grants sync.Map
 	// findInMajority is nil on a member that is not a voter.
 	findInMajority atomic.Pointer[func(TokenID) (StoredToken, error)]
+	refusals       refusalLog
 
 	mutex       sync.Mutex
 	keysByID    map[string]ed25519.PublicKey
@@ -35,6 +36,7 @@ func NewAuthenticator(keys []ed25519.PublicKey) *Authenticator {
 		outdated: notify.NewSignal(), startupEnded: newLatch(),
 		listedIDs: map[TokenID]struct{}{}, lease: leaseState{demand: notify.NewSignal()},
 	}}
+	a.refusals.counts, a.refusals.tokens = map[RefusalReason]uint64{}, map[TokenID]Refusal{}
 	time.AfterFunc(StartupTimeout, a.EndStartup)
 	a.SetKeys(keys)
 	return a
@@ -64,17 +66,32 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 			return grant, nil
 		}
 	}
-	decoded, err := decodeToken(token)
+	claims, err := a.verifySignature(token)
 	if err != nil {
+		a.recordRefusal(err, nil)
 		return nil, err
 	}
-	if key := a.findKey(decoded.KeyID); key == nil || !ed25519.Verify(key, decoded.signedBytes, decoded.signature) {
-		return nil, errInvalidSignature
+	grant, err := a.admitClaims(digest, claims)
+	a.recordRefusal(err, &claims)
+	return grant, err
+}
+
+func (a *Authenticator) verifySignature(token string) (Claims, error) {
+	decoded, err := decodeToken(token)
+	if err != nil {
+		return Claims{}, err
 	}
-	if !decoded.isKeyHolder() {
+	if key := a.findKey(decoded.KeyID); key == nil || !ed25519.Verify(key, decoded.signedBytes, decoded.signature) {
+		return Claims{}, errInvalidSignature
+	}
+	return decoded.Claims, nil
+}
+
+func (a *Authenticator) admitClaims(digest [sha256.Size]byte, claims Claims) (*Grant, error) {
+	if !claims.isKeyHolder() {
 		a.revocations.received.waitUntil(a.revocations.startupEnded)
 	}
-	grant, err := a.addGrant(digest, decoded.Claims)
+	grant, err := a.addGrant(digest, claims)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +121,8 @@ func (a *Authenticator) addGrant(digest [sha256.Size]byte, claims Claims) (*Gran
 	if cached, exists := a.grants.Load(digest); exists {
 		return cached.(*Grant), nil
 	}
-	grant := &Grant{claims: claims, authenticator: a}
+	grant := &Grant{claims: claims, authenticator: a, firstUseTime: time.Now()}
+	grant.recordUse(grant.firstUseTime)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	grant.ctx, grant.cancel = ctx, func(cause error) {
 		cancel(cause)

@@ -19,8 +19,11 @@ type Grant struct {
 	authenticator *Authenticator
 	// isListed is true once the token is known to be in the cluster's list, or to need no entry.
 	isListed atomic.Bool
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
+	// firstUseTime and lastUseSecond, in Unix time, select the notice of the token's expiry.
+	firstUseTime  time.Time
+	lastUseSecond atomic.Int64
+	ctx           context.Context
+	cancel        context.CancelCauseFunc
 }
 
 // MemberGrant is what a member's certificate permits in the client APIs: only ScopeAny.
@@ -72,7 +75,8 @@ func (g *Grant) checkList(required Scope) error {
 // checkValidity returns the cause of the grant's end. It reads the wall clock, because the expiry
 // timer follows neither a clock step nor a suspension of the machine.
 func (g *Grant) checkValidity() error {
-	if !g.claims.ExpiresAt.IsZero() && g.claims.HasExpired(time.Now()) {
+	now := time.Now()
+	if g.recordUse(now); g.claims.HasExpired(now) {
 		g.cancel(newExpiryError(g.claims))
 	}
 	return context.Cause(g.ctx)

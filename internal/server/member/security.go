@@ -28,6 +28,9 @@ func loadIdentity(config Config) (identity *transport.Identity, err error) {
 	}
 	identity.Member = config.Retained.credentials
 	identity.Authenticator = auth.NewAuthenticator(identity.Member.ListTokenKeys())
+	identity.Authenticator.SetRefusalObserver(func(refusal auth.Refusal) {
+		config.Logger.Warn("refusing a client's token", "reason", refusal.Reason, "name", refusal.Claims.Name, "id", refusal.Claims.ID)
+	})
 	return identity, nil
 }
 
@@ -94,6 +97,7 @@ func (h *Host) addSecurityStatus(status service.Status) service.Status {
 	status.Credentials.RevokedTokenCount = identity.Authenticator.CountRevocations()
 	status.IsReady = status.IsReady && identity.Authenticator.HasConfirmedRevocations()
 	status.Warnings = append(status.Warnings, identity.Member.ListWarnings(now)...)
+	status.Warnings = append(status.Warnings, identity.Authenticator.ListWarnings(now)...)
 	if status.State != service.StateLeader {
 		return status
 	}

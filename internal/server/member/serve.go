@@ -47,6 +47,7 @@ type Role struct {
 func (h *Host) Serve(ctx context.Context, role Role) error {
 	if h.Identity.Authenticator != nil {
 		role.Reader = service.AuthorizedReader{Reader: role.Reader}
+		h.Metrics.RegisterTokens(h.Identity.Authenticator)
 	}
 	backend, kafkaConsumers := h.newBackend(role), kafkaapi.NewConsumerTracker(h.Config.Role)
 	backend.IsKafkaConsumerMissing = kafkaConsumers.IsConsumerMissing
