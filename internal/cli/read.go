@@ -139,5 +139,5 @@ func printLog(ctx context.Context, cluster *client.Client, request client.ReadRe
 		remainder.From, remainder.Since, printer.nextOffset = 0, request.Since, 0
 	}
 	// A tail streams the remainder without a round trip for each page. Unlike a tail, a read that a signal ends has failed.
-	return cmp.Or(followTail(ctx, cluster, remainder, printer, printPage), context.Cause(ctx))
+	return cmp.Or(followTail(ctx, cluster, remainder, printPage), context.Cause(ctx))
 }

@@ -56,10 +56,10 @@ func ignoreAfterSignal(ctx context.Context, err error) error {
 
 func printTail(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) error {
 	printer.nextOffset = start.From
-	return followTail(ctx, cluster, client.TailRequest{From: start.From, Since: start.Since, Until: start.Until, Filter: start.Filter}, printer, printer.printPage)
+	return followTail(ctx, cluster, client.TailRequest{From: start.From, Since: start.Since, Until: start.Until, Filter: start.Filter}, printer.printPage)
 }
 
-func followTail(ctx context.Context, cluster *client.Client, request client.TailRequest, printer *recordPrinter, printPage func(client.Page) (isDone bool, err error)) error {
+func followTail(ctx context.Context, cluster *client.Client, request client.TailRequest, printPage func(client.Page) (isDone bool, err error)) error {
 	for page, err := range cluster.TailRange(ctx, request) {
 		if err != nil || ctx.Err() != nil {
 			return ignoreAfterSignal(ctx, err)

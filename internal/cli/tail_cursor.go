@@ -28,7 +28,7 @@ func printFromCursor(ctx context.Context, cluster *client.Client, name string, s
 	defer stopTail()
 	tailResult := make(chan error, 1)
 	go func() {
-		tailResult <- followTail(tailCtx, cluster, client.TailRequest{From: cursor.NextOffset, Until: start.Until, Filter: start.Filter}, &output.printer, func(page client.Page) (bool, error) {
+		tailResult <- followTail(tailCtx, cluster, client.TailRequest{From: cursor.NextOffset, Until: start.Until, Filter: start.Filter}, func(page client.Page) (bool, error) {
 			return output.printPage(tailCtx, page)
 		})
 	}()

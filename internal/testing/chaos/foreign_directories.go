@@ -163,7 +163,7 @@ func expectNoForeignEvent(timeout time.Duration, members selector) step {
 		defer cancel()
 		var reads errgroup.Group
 		for _, name := range members(r) {
-			for _, consistency := range []string{"follower", "leader"} {
+			for _, consistency := range []string{"follower&min_end_offset=0", "leader"} {
 				// A member may notice at the end of a long page that the log continues differently.
 				for _, limit := range []int{1, commonEventCount + 1, foreignEventCount} {
 					path := fmt.Sprintf("/v1/events?from=0&limit=%d&consistency=%s", limit, consistency)

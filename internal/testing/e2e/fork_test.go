@@ -32,7 +32,7 @@ func TestVoterWithOtherHistoryServesNothing(t *testing.T) {
 		pair.appendOwn("later", 2*ownEventCount)
 		pair.requireOwnHistory("gateway-1", "follower-1", "voter-1")
 
-		for _, query := range []string{"consistency=leader", "consistency=follower"} {
+		for _, query := range []string{"consistency=leader", "consistency=follower&min_end_offset=0"} {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			if body, err := pair.own.GetMember("voter-5").SendRequest(ctx, "GET", "/v1/events?from=0&"+query, nil); err == nil {
 				t.Errorf("voter-5 answered a read with %s: %.200s", query, body)

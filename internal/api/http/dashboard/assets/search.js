@@ -14,7 +14,7 @@ async function* searchOffset(value, scope) {
   if (!/^(\d+|\d{1,3}(,\d{3})+)$/.test(value.trim())) throw new Error("an offset is an integer from 0, such as 41999");
   const offset = value.trim().replaceAll(",", "");
   // A committed event never changes, so any copy serves. The member confirms an empty page with the leader.
-  const page = await fetchPage(scope, { from: offset, limit: 1, consistency: "follower" });
+  const page = await fetchPage(scope, { from: offset, limit: 1, consistency: "follower", min_end_offset: 0 });
   // With a topic, the page skips to the next event of that topic.
   const events = page.events.filter((event) => event.offset === Number(offset));
   const absence = page.next_offset > Number(offset) ? `The event at offset ${offset} is not in the topic ${scope.topic}.` : `No event has committed at offset ${offset}.`;
