@@ -223,27 +223,35 @@ func TestEmptyVoterKeepsNoIncarnationOfAForkBesideRebootedVoters(t *testing.T) {
 
 // D takes its target from a set of all voters. Only then does E get the fork.
 func TestVoterDoesNotRestoreFromAForkThatArrivesAfterItsFence(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.e.kill()
-		forked := s.e.buildForkedDirectory(s.e.disk.data, 1)
-		s.e.start()
-		s.holdMessages(raft.KindAppend, s.a, s.c, s.d)
-		s.commitAppend("after-the-copy")
-		s.allowCandidates()
-		s.holdMatching(func(sent envelope) bool {
-			return sent.Kind == raft.KindCopy && sent.sender.disk.setAside == nil && sent.receiver.disk.setAside == nil
-		})
-		s.c.disk.isCatchUpStalled, s.d.disk.isCatchUpStalled = true, true
-		applyToEach((*voter).cutPower, s.voters...)
-		s.startAll()
-		s.waitUntil("C and D restore", func() bool {
-			return s.c.summary.Phase == raft.PhaseRestoring && s.d.summary.Phase == raft.PhaseRestoring
-		})
-		s.e.misplaceDirectory(forked)
-		s.e.eraseCloneEpoch()
-		s.holdMessages(raft.KindIncarnationQueryReply, anyVoter, s.e)
-		s.e.start()
-		s.runFor(observationPeriod)
-		s.expectTrue(!s.c.isVerified() && !s.d.isVerified(), "C and D wait for a log that was reported")
+	t.Run("with its epoch", func(t *testing.T) { runScript(t, func(s *script) { misplaceForkAfterFence(s, true) }) })
+	t.Run("without an epoch", func(t *testing.T) { runScript(t, func(s *script) { misplaceForkAfterFence(s, false) }) })
+}
+
+func misplaceForkAfterFence(s *script, hasEpoch bool) {
+	s.e.kill()
+	forked := s.e.buildForkedDirectory(s.e.disk.data, 1)
+	s.e.start()
+	s.holdMessages(raft.KindAppend, s.a, s.c, s.d)
+	s.commitAppend("after-the-copy")
+	s.allowCandidates()
+	s.holdMatching(func(sent envelope) bool {
+		return sent.Kind == raft.KindCopy && sent.sender.disk.setAside == nil && sent.receiver.disk.setAside == nil
 	})
+	s.c.disk.isCatchUpStalled, s.d.disk.isCatchUpStalled = true, true
+	applyToEach((*voter).cutPower, s.voters...)
+	s.startAll()
+	s.waitUntil("C and D restore", func() bool {
+		return s.c.summary.Phase == raft.PhaseRestoring && s.d.summary.Phase == raft.PhaseRestoring
+	})
+	s.e.misplaceDirectory(forked)
+	if !hasEpoch {
+		// Nothing keeps such a directory out of a set of all voters, so it takes part in no fence.
+		s.e.eraseCloneEpoch()
+		s.holdMatching(func(sent envelope) bool {
+			return sent.Kind == raft.KindIncarnationQueryReply && (sent.sender == s.e || sent.receiver == s.e)
+		})
+	}
+	s.e.start()
+	s.runFor(observationPeriod)
+	s.expectTrue(!s.c.isVerified() && !s.d.isVerified(), "C and D wait for a log that was reported")
 }
