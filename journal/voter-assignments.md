@@ -30,9 +30,10 @@ That rule was not enough. A voter with a stale IP address dials a clone's voter 
 answers it, and the voter had dialed that process, so it would merge the clone's incarnations, which supersede every voter. This was found while porting
 `paused_voter_joins_copy_during_dns_outage`, by reading. The rule is now mutual: the process must also have dialed this voter, at any time since its start.
 The exception is a message that puts this voter's slot at another address, because that is how a replaced voter learns of its replacement.
-No availability is lost, since the other side already needed its own dial.
+That case also passes without the mutual part, so only a unit test pins it. No availability is lost, since the other side already needed its own dial.
 
 A voter's uplink uses the same fact. It dials only a process that is mutually accepted, and compares the nonce in its announcements.
+Without that check, the same case stores an acknowledged append in the clone.
 
 | Option for the uplink | Result |
 |---|---|

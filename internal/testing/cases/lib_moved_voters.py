@@ -41,6 +41,7 @@ class MovingCluster:
         voter = self.absent_voter
         receipt = voter.try_append(6, "payment")
         expect(not receipt, f"{voter.name} acknowledged {receipt} while production was stopped; the copy has {list(self.copies[0].read_request_ids().values())[5:]}")
+        expect(voter.get_status()["state"] != "recovering", f"{voter.name} has taken the clone's incarnations, and warns {list_warnings([voter])}")
         self.name_server.is_failing = False
         start_members(self.others)
         receipt = voter.try_append(30, "payment")
