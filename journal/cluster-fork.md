@@ -21,7 +21,7 @@ A recovery without a verified voter already needs the answers of all voters, and
 
 - The CLI draws the ID, so that the voters need not agree on one. A repeat finds the order in the status of any voter that has it, and continues with that ID.
 - A voter stores the order in the file `fork`, restarts within its process, and rewrites the segment headers, the checkpoint and last the state before it opens its store. A crash
-  repeats those steps. The file stays until the lineage is committed.
+  repeats those steps. A repeat also rewrites a header that already has the new ID, because a killed process may not have synced it. The file stays until the lineage is committed.
 - A completed fork is reported only by the processes that took the order. If it were durable, a drill on a clone of a once-forked production would print production's ID, and look done.
 - A voter refuses while it is verified, and not merely while it has a leader. Otherwise every election would be an opportunity to fork production by mistake.
 - The CLI follows `--voters` of the copies. The usual report follows gossip and the assignments, which in a copy lead to production, and it prefers a ready voter to its namesake.

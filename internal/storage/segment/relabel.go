@@ -20,7 +20,8 @@ func RelabelLog(fileSystem vfs.FS, path string, parentID, clusterID event.Cluste
 		if err != nil {
 			return err
 		}
-		if stored.clusterID != parentID {
+		// A killed process may have written the new ID without a sync.
+		if stored.clusterID != parentID && stored.clusterID != clusterID {
 			continue
 		}
 		file, err := fileSystem.OpenReadWrite(logDirectory.getSegmentPath(segment))
