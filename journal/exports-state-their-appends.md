@@ -17,8 +17,8 @@ The copy's ID had the source's offset, which the resent batch does not keep. [Tw
 
 - *Lines without an index were dropped as duplicates.* They now need the flag above, and keep the old form unless the new one exists.
 - *The command of v0.2.0 stored everything again.* It can no longer connect. That of v0.3.0 still would, which the upgrade step says.
-- *One lookup at a time took 56 s for 20,000 records.* A batch's IDs follow from its first line, so 256 lookups now run at once. Those records took 3.8 and 5.8 s in two runs on CPUs that other tests shared.
-  The command of v0.3.0, which makes no such lookup, took 0.1 and 0.3 s for 15,000. Events with their own request IDs need no lookup, and are as fast as before.
+- *One lookup at a time took 56 s for 20,000 records.* A batch's IDs follow from its first line, so 256 lookups now run at once. Those records took 3.8, 5.8 and 8.8 s in three runs on CPUs that other tests shared.
+  The command of v0.3.0, which makes no such lookup, took 0.1 to 0.3 s for 15,000. Events with their own request IDs need no lookup, and are as fast as before.
 
 The first version refused a resent record that followed its original in a concatenated file, as a gap in one append. A unit test found that.
 
