@@ -14,6 +14,7 @@
 
 - **Fix:** A stuck client keeps loading metadata. The member that answers asks the client's gateway whether it has redirected that routing key within 35 minutes, and the follower whether the key is overdue there.
   If both say so, node 1 gets the gateway's address. The leader does not change, so producers with the same key notice nothing. Both libraries read again after 13 s, or 18 s after a block during their reads.
+  With dropped packets it took 91 and 95 s, in steps of sarama's dial timeout of 30 s. The follower's verdict therefore lasts 3 minutes, instead of the first choice of one.
 - **A second form:** `TestKafkaWithFranz` then failed once, on a busy machine: after the last follower was killed, franz-go read nothing for 60 s. Only the change of the leader moved it from node 1, and that happens once.
   A gateway whose member list was up to 100 ms older could redirect it afterwards. While all known followers are down, these libraries now get a gateway's address for node 1.
   With that list kept for 700 ms, the test failed in 2 of 10 runs without this change, and in none of 10 with it.

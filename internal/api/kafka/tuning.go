@@ -134,8 +134,9 @@ const (
 	maxReplicaPreference = 35 * time.Minute
 	// followerArrivalTimeout is the time that a consumer has for its next Fetch at a follower.
 	followerArrivalTimeout = 4 * time.Second
-	// followerBypassDuration exceeds the 30 s that sarama waits for a silent follower before it loads metadata again.
-	followerBypassDuration = time.Minute
+	// followerBypassDuration exceeds the time between sarama's metadata requests while its follower is silent, which can be several
+	// dials of 30 s. It is below the 5 minutes after which a healthy client loads metadata.
+	followerBypassDuration = 3 * time.Minute
 	// bypassVerdictLifetime bounds the handshakes that the metadata requests of one routing key cause.
 	bypassVerdictLifetime = time.Second
 	// maxTrackedClients bounds each table of routing keys.
