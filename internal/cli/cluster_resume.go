@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -31,12 +30,12 @@ both give the same offsets to different events.`,
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(report.Voters, func(voter voterReport) bool { return report.HasQuorum && voter.Name == *report.Leader })
-		if index < 0 {
-			return errNoQuorum
+		address, err := report.findLeaderAddress()
+		if err != nil {
+			return err
 		}
 		order := service.ClusterCommand{Action: service.ActionResume, SupersededBy: successorID.String()}
-		if err := cluster.SendClusterCommand(command.Context(), report.Voters[index].Address, order); err != nil {
+		if err := cluster.SendClusterCommand(command.Context(), address, order); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Cluster %s no longer supersedes this one.\n", order.SupersededBy)

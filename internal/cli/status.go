@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -14,9 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
-
-// errNoQuorum selects exitNoQuorum.
-var errNoQuorum = errors.New("the cluster has no quorum and refuses appends; start or repair the voters that it waits for, or see `quorlog recover`")
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -32,15 +29,15 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if report.HasQuorum {
+			report.Warnings = append(report.Warnings, fetchGatewayWarnings(command.Context(), cluster, report.members)...)
+		}
 		if *isJSON {
 			err = printJSON(command.OutOrStdout(), report)
 		} else {
 			err = printReport(command.OutOrStdout(), report)
 		}
-		if err == nil && !report.HasQuorum {
-			return errNoQuorum
-		}
-		return err
+		return cmp.Or(err, report.checkQuorum())
 	})
 	return command
 }
@@ -49,6 +46,8 @@ func printReport(output io.Writer, report clusterReport) error {
 	if report.HasQuorum {
 		fmt.Fprintf(output, "%s leads term %d with a quorum. The end offset is %d.\nThe feature level is %d.\n\n",
 			escapeText(*report.Leader), report.Term, report.EndOffset, report.FeatureLevel)
+	} else if report.AwaitsCreation {
+		fmt.Fprint(output, "No quorum. The voters await the creation of a cluster.\n\n")
 	} else {
 		fmt.Fprint(output, "No quorum.\n\n")
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -18,8 +17,10 @@ import (
 
 // clusterReport is the output of `quorlog status`.
 type clusterReport struct {
-	// HasQuorum is true if a majority of the voters answer and report a quorum.
+	// HasQuorum is true if a majority of the voters answer and report a quorum, or if confirmQuorum has found one.
 	HasQuorum bool `json:"has_quorum"`
+	// AwaitsCreation is true if every voter waits for `quorlog cluster create`.
+	AwaitsCreation bool `json:"awaits_creation,omitempty"`
 	// Leader is nil without a quorum.
 	Leader     *string       `json:"leader"`
 	Term       event.Term    `json:"term"`
@@ -27,6 +28,8 @@ type clusterReport struct {
 	WaitingFor []string      `json:"waiting_for"`
 	Warnings   []string      `json:"warnings"`
 	Voters     []voterReport `json:"voters"`
+	// Assignments is indexed by slot. Voters of v0.3.0 state none.
+	Assignments service.VoterAssignments `json:"assignments,omitempty"`
 	// Learners run without a slot.
 	Learners []service.Endpoint `json:"learners"`
 	// FeatureLevel is the highest that a voter reports.
@@ -35,6 +38,9 @@ type clusterReport struct {
 	Cursors []service.CursorStatus `json:"cursors"`
 	// MemberCounts is one member's gossip view.
 	MemberCounts map[service.Role]map[service.Liveness]int `json:"member_counts"`
+
+	// members is that view.
+	members []service.Member
 }
 
 // voterReport holds a voter's own Status, or the Error that prevented getting it.
@@ -59,7 +65,11 @@ func fetchReport(ctx context.Context, cluster *client.Client, timeout time.Durat
 			voter.Status, voter.Error = nil, fmt.Sprintf("the member at %s is in cluster %s, expected %s", voter.Address, voter.ClusterID, members.clusterID)
 		}
 	})
-	return buildReport(members.listed, voters), ctx.Err()
+	report := buildReport(members.listed, voters)
+	if !report.HasQuorum {
+		report.confirmQuorum(ctx, cluster, members.hasQuorum, min(timeout, voterStatusTimeout))
+	}
+	return report, ctx.Err()
 }
 
 // collectVoters also tries the addresses that the answering voters know. One member's gossip view
@@ -121,7 +131,7 @@ func (v *voterReport) fetchStatus(ctx context.Context, cluster *client.Client) {
 }
 
 func buildReport(members []service.Member, voters []voterReport) clusterReport {
-	report := clusterReport{Voters: voters, WaitingFor: []string{}, Warnings: []string{}, MemberCounts: service.CountMembers(members)}
+	report := clusterReport{Voters: voters, WaitingFor: []string{}, Warnings: []string{}, MemberCounts: service.CountMembers(members), members: members}
 	quorumCount, leaderTerm := 0, event.Term(0)
 	for _, voter := range voters {
 		if voter.Status == nil {
@@ -149,37 +159,13 @@ func buildReport(members []service.Member, voters []voterReport) clusterReport {
 		report.Leader = nil
 	}
 	report.Learners, report.Cursors = listLearners(voters), extractCursors(&report)
+	report.Assignments = mergeAssignments(voters)
+	report.AwaitsCreation = len(voters) > 0 && !slices.ContainsFunc(voters, func(voter voterReport) bool { return voter.Status == nil || !voter.AwaitsCreation })
 	for _, voter := range report.Voters {
 		report.Warnings = append(report.Warnings, voter.listWarnings()...)
 	}
-	report.Warnings = append(report.Warnings, listSharedHostWarnings(report.Voters)...)
+	report.Warnings = append(append(report.Warnings, report.listLearnerWarnings()...), listSharedHostWarnings(report.Voters)...)
 	return report
-}
-
-func (v *voterReport) listWarnings() (warnings []string) {
-	if v.Status == nil {
-		return []string{fmt.Sprintf("%s is unreachable: %s", v.Name, strings.TrimPrefix(v.Error, client.ErrUnreachable.Error()+": "))}
-	}
-	for _, warning := range v.Warnings {
-		warnings = append(warnings, v.Name+": "+warning)
-	}
-	return warnings
-}
-
-// listSharedHostWarnings ignores loopback addresses, which only a development cluster uses.
-func listSharedHostWarnings(voters []voterReport) (warnings []string) {
-	namesByHost := map[string][]string{}
-	for _, voter := range voters {
-		if host, _, err := net.SplitHostPort(voter.Address); err == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			namesByHost[host] = append(namesByHost[host], voter.Name)
-		}
-	}
-	for _, host := range slices.Sorted(maps.Keys(namesByHost)) {
-		if names := namesByHost[host]; len(names) > 1 {
-			warnings = append(warnings, fmt.Sprintf("%s share the host %s and can fail together; run each voter on its own host", strings.Join(names, ", "), host))
-		}
-	}
-	return warnings
 }
 
 // extractCursors removes the cursors from the voters' statuses, and returns those of the leader,

@@ -35,6 +35,8 @@ func TestReport(t *testing.T) {
 		{"voters share a host", "warning: a, c share the host 192.0.2.1", []voterReport{
 			{Name: "a", Address: "192.0.2.1:1"}, {Name: "b", Address: "192.0.2.2:1"}, {Name: "c", Address: "192.0.2.1:2"},
 		}},
+		{"all voters await creation", "await the creation", []voterReport{{Name: "a", Status: &service.Status{AwaitsCreation: true}}}},
+		{"a silent voter may have a log", "No quorum.\n", []voterReport{{Name: "a", Status: &service.Status{AwaitsCreation: true}}, {Name: "b"}}},
 		{"catch-up progress", "offset 5 of 9, 3.0 GB copied, 80 MB/s, 1m30s left", []voterReport{
 			{Name: "a", Status: &service.Status{CatchUp: &service.CatchUpProgress{
 				EndOffset: 5, TargetEndOffset: 9, CopiedBytes: 3e9, BytesPerSecond: 8e7, RemainingSeconds: 90,

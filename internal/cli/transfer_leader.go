@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -23,11 +22,11 @@ func newTransferLeaderCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(report.Voters, func(voter voterReport) bool { return report.HasQuorum && voter.Name == *report.Leader })
-		if index < 0 {
-			return errNoQuorum
+		address, err := report.findLeaderAddress()
+		if err != nil {
+			return err
 		}
-		leader, err := cluster.TransferLeadership(command.Context(), report.Voters[index].Address, *successor)
+		leader, err := cluster.TransferLeadership(command.Context(), address, *successor)
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "%s is the leader.\n", escapeText(leader))
 		}

@@ -16,6 +16,8 @@ type clusterMembers struct {
 	voters []service.Endpoint
 	// clusterID is empty if the member is in no cluster.
 	clusterID string
+	// hasQuorum is the member's own claim.
+	hasQuorum bool
 }
 
 // fetchMembers asks any reachable server.
@@ -24,7 +26,7 @@ func fetchMembers(ctx context.Context, cluster *client.Client) (members clusterM
 		return members, err
 	}
 	status, _ := cluster.GetStatus(ctx, "") // An error leaves the voters to gossip.
-	members.voters, members.clusterID = status.Voters, status.ClusterID
+	members.voters, members.clusterID, members.hasQuorum = status.Voters, status.ClusterID, status.HasQuorum
 	return members, nil
 }
 

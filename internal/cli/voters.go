@@ -98,7 +98,7 @@ func mergeAssignments(voters []voterReport) service.VoterAssignments {
 
 func fetchAssignments(ctx context.Context, cluster *client.Client, timeout time.Duration) (clusterReport, service.VoterAssignments, error) {
 	report, err := fetchReport(ctx, cluster, timeout)
-	assignments := mergeAssignments(report.Voters)
+	assignments := report.Assignments
 	if err == nil && len(assignments) == 0 {
 		err = errors.New("no reachable voter states the assignments; start the voters, or upgrade them if they run v0.3.0")
 	}

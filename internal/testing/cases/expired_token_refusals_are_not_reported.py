@@ -27,6 +27,7 @@ def check_refusals_are_reported():
     counts = re.findall(r'quorlog_token_refusals_total{reason="expired"} (\d+)', fetch_text("/metrics"))
     expect(counts and int(counts[0]) >= APPEND_COUNT, f"the metric has the values {counts}, expected at least {APPEND_COUNT}")
     expect(re.search("have expired: .*depot-7", fetch_text("/v1/status")), "the status has no warning about the expired token")
+    expect(re.search("have expired: .*depot-7", cluster.run_admin_command("status").stdout), "`quorlog status` does not show the gateway's warning")
     lines = [line for line in gateway.log_path.read_text().splitlines() if "depot-7" in line]
     expect(len(lines) == 1 and "expired" in lines[0], f"the log has the lines {lines} about the token, expected one")
     return lines[0]

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/client"
+)
+
+// probeRequestID is looked up, and never stored.
+const probeRequestID = "quorlog-status-probe"
+
+// errNoQuorum selects exitNoQuorum.
+var errNoQuorum = errors.New("the cluster has no quorum and refuses appends")
+
+// confirmQuorum applies if too few voters answer this command, which they may still do to each other. It takes
+// a member's claim of a quorum once a lookup has proved it: the leader confirms each one with a majority.
+// hasServerQuorum is the claim of the first reachable server.
+func (r *clusterReport) confirmQuorum(ctx context.Context, cluster *client.Client, hasServerQuorum bool, timeout time.Duration) {
+	claimantAddress, hasClaim, silentCount, dissentCount := "", hasServerQuorum, 0, 0
+	for _, voter := range r.Voters {
+		switch {
+		case voter.Status == nil:
+			silentCount++
+		case voter.HasQuorum:
+			claimantAddress, hasClaim = voter.Address, true
+		default:
+			dissentCount++
+		}
+	}
+	if !hasClaim || 2*dissentCount >= len(r.Voters) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// A token with a request ID prefix may not look the probe up, which leaves the claim.
+	if _, err := cluster.FindRequest(ctx, probeRequestID); err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrForbidden) {
+		return
+	}
+	// The lookup may have waited for an election.
+	status, err := cluster.GetStatus(ctx, claimantAddress)
+	if err != nil || !status.HasQuorum || status.Leader == nil {
+		return
+	}
+	r.HasQuorum, r.Leader, r.WaitingFor = true, status.Leader, []string{}
+	r.Term, r.EndOffset, r.FeatureLevel = max(r.Term, status.Term), max(r.EndOffset, status.EndOffset), max(r.FeatureLevel, status.FeatureLevel)
+	r.Warnings = append(r.Warnings, fmt.Sprintf("%d of %d voters do not answer this command, but %s reaches a quorum; run it where the voters' addresses are reachable to see their state",
+		silentCount, len(r.Voters), status.Name))
+}
+
+// checkQuorum returns nil, or errNoQuorum with a remedy.
+func (r *clusterReport) checkQuorum() error {
+	switch {
+	case r.HasQuorum:
+		return nil
+	case r.AwaitsCreation:
+		return fmt.Errorf("%w; the voters await `quorlog cluster create`, so follow their warnings", errNoQuorum)
+	}
+	return fmt.Errorf("%w; start or repair the voters that it waits for, or see `quorlog recover`", errNoQuorum)
+}
+
+// findLeaderAddress fails unless the leader has answered.
+func (r *clusterReport) findLeaderAddress() (string, error) {
+	if err := r.checkQuorum(); err != nil {
+		return "", err
+	}
+	index := slices.IndexFunc(r.Voters, func(voter voterReport) bool { return voter.Name == *r.Leader && voter.Status != nil })
+	if index < 0 {
+		return "", fmt.Errorf("the leader %s does not answer this command; repeat it, from a host that reaches the voters' addresses", *r.Leader)
+	}
+	return r.Voters[index].Address, nil
+}
