@@ -8,3 +8,4 @@
   Records have no creation time. So a revoked token without an expiry counts only if the others have expired, and replacing a leaked permanent token does not block renewals.
 - **Cost:** If a revoked token's replacement expires before it, renewals need the ID until one outlasts it.
 - **Tests:** `TestValidateRenewalChecksOtherTokensOfTheName`, and the cases `renewal_by_name_undoes_revocation` and `renewal_by_name_yields_permanent_token`.
+- **Replaced:** The [creation index](security-412-renewal-after-second-rotation.md) has since replaced this rule and its unit test.

@@ -8,3 +8,4 @@
 - **Cost:** Replacing a name's only token of the new key after its revocation needs an ID. A further rotation still hides the revocation ([security-412](security-412-renewal-after-second-rotation.md)).
 - **Tests:** `TestValidateKeyChangeChecksTokensOfTheSigningKey`, and the cases `renewal_by_name_revives_token_of_removed_key` and `renewal_without_validity_revives_revoked_name`.
   The two `renewal_by_name_refused_*` cases show the needless refusals of the earlier fix.
+- **Replaced:** The [creation index](security-412-renewal-after-second-rotation.md) has since replaced this rule and its unit test.

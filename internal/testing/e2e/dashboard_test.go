@@ -5,7 +5,9 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"net/netip"
 	"net/url"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -162,4 +164,48 @@ func TestDashboardKeepsTheKeyboardFocusThroughRefreshes(t *testing.T) {
 	requireNoError(t, cluster.Terminate("gateway-2"))
 	page.waitForText("#health tbody tr", "gateway-2\tgateway\tleft")
 	page.waitForCondition(`document.activeElement.matches('#health [data-key="gateway-2"] a')`)
+}
+
+func TestDashboardCountsVotersThatGossipHasNeverListed(t *testing.T) {
+	t.Parallel()
+	cluster := startPlannedCluster(t, planCluster(t, localcluster.Config{VoterCount: 5}))
+	requireStatusCode(t, postEvent(t, cluster.GetMember("voter-1"), "scan"), http.StatusCreated)
+	requireNoError(t, cluster.Kill(cluster.ListMembers().ListNames()...))
+	requireNoError(t, cluster.Restart("voter-1", "voter-2", "voter-3"))
+	page := openPage(t, cluster.GetMember("voter-1").HTTPURL)
+	page.waitForText("#summary.warning", "with a quorum; no answer from voter-4, voter-5")
+	page.waitForText("#members", "3 of 5 voters alive", "voter-4, voter-5")
+	page.waitForText("#remedy", "Start or replace voter-4, voter-5")
+	page.checkLayout("missing-voters")
+
+	requireNoError(t, cluster.Kill("voter-1", "voter-2", "voter-3"))
+	// A voter whose runtime directory remains knows that it had a cluster.
+	for _, voter := range cluster.ListMembers() {
+		requireNoError(t, localcluster.EmptyDirectory(voter.RuntimeDirectory))
+	}
+	requireNoError(t, cluster.Wipe(cluster.ListMembers().ListNames()...))
+	page.waitForText("#summary.error", "await the creation of a cluster")
+	page.checkLayout("awaits-creation")
+}
+
+func TestDashboardShowsAWaitingReplacement(t *testing.T) {
+	t.Parallel()
+	cluster := startPlannedCluster(t, planCluster(t, localcluster.Config{VoterCount: 3}))
+	replaced, address := cluster.GetMember("voter-3"), netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(reserveBasePort(t, 1)))
+	page := openPage(t, cluster.GetMember("voter-1").HTTPURL)
+	page.waitForCondition(`document.querySelectorAll('#assignments [data-heading="Directory ID"]:not(:empty)').length === 3`)
+	requireNoError(t, cluster.Kill(replaced.Name))
+	page.waitForText("#remedy", "Start or replace voter-3")
+
+	arguments := replaced.PlanMove(address, false).Command
+	replacement := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	requireNoError(t, replacement.Start())
+	t.Cleanup(func() { _ = replacement.Wait() })
+	page.waitForText("#remedy", "quorlog voters assign voter-3 --address "+address.String())
+	page.waitForText("#members", "2 of 3 voters alive", "learner: voter-3 at "+address.String())
+	page.waitForText("#assignments", "voter-3\t2\t"+replaced.Address)
+	if text := strings.ToLower(page.getText("main")); strings.Contains(text, "start or replace") || strings.Contains(text, "start voter-3") {
+		t.Errorf("the page advises starting the replaced voter:\n%s", text)
+	}
+	page.checkLayout("replacement")
 }

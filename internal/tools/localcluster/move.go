@@ -23,7 +23,7 @@ func (c *Cluster) MoveVoter(ctx context.Context, name string, address netip.Addr
 			return err
 		}
 	}
-	successor, err := startProcess(previous.member.planMove(address, keepsDisk), c.reportExit)
+	successor, err := startProcess(previous.member.PlanMove(address, keepsDisk), c.reportExit)
 	if err != nil {
 		return err
 	}
@@ -43,8 +43,8 @@ func (c *Cluster) MoveVoter(ctx context.Context, name string, address netip.Addr
 	return errors.Join(err, c.writeManifest())
 }
 
-// planMove returns the member at address, with a new runtime directory.
-func (m Member) planMove(address netip.AddrPort, keepsDisk bool) Member {
+// PlanMove returns the member at address, with a new runtime directory.
+func (m Member) PlanMove(address netip.AddrPort, keepsDisk bool) Member {
 	moved, suffix := m, fmt.Sprint("-", address.Port())
 	scheme, httpAddress, _ := strings.Cut(m.HTTPURL, "//")
 	moved.Address, moved.HTTPURL = address.String(), scheme+"//"+getHTTPAddress(address).String()

@@ -5,7 +5,8 @@ import { Table } from "./table.js";
 
 export const roles = ["voter", "follower", "gateway"];
 // A member's health is its gossip state, or "slow" if it is alive and there is evidence of that.
-const healthsByUrgency = ["dead", "suspect", "slow", "left", "alive"];
+// A voter that gossip does not list is "unreachable" unless it sends its status.
+const healthsByUrgency = ["dead", "unreachable", "suspect", "slow", "left", "alive"];
 
 export function createMemberLink({ name, http_url: url }) {
   return createElement("a", /^https?:\/\//.test(url) ? { href: url } : {}, name);
@@ -29,6 +30,10 @@ function renderRole(role, members, { leadership, isReduced, members: allMembers 
   }));
 }
 
+function renderLearners({ learners }) {
+  updateChildren(getElement("learner-names"), learners.map(({ name, address }) => createElement("p", {}, createState("learner"), `: ${name} at ${address}`)));
+}
+
 export class MemberPanels {
   #slowness = new SlownessTracker();
   #table = new Table("health", [
@@ -37,6 +42,13 @@ export class MemberPanels {
     { heading: "State", getText: (member) => member.health, createContent: createState },
     { heading: "Phi", getText: (member) => formatNumber(member.phi, 2) },
     { heading: "Evidence", getText: (member) => member.evidence.join("\n") },
+  ]);
+  #assignments = new Table("assignments", [
+    { heading: "Voter", getText: (slot) => slot.name },
+    { heading: "Slot", getText: (slot) => String(slot.index) },
+    { heading: "Address", getText: (slot) => slot.address },
+    { heading: "Generation", getText: (slot) => formatNumber(slot.generation) },
+    { heading: "Directory ID", getText: (slot) => slot.directory_id },
   ]);
 
   #addHealth(member) {
@@ -51,6 +63,8 @@ export class MemberPanels {
     this.#slowness.addSnapshot(snapshot);
     const members = snapshot.members.map((member) => this.#addHealth(member)).sort(compareUrgency);
     for (const role of roles) renderRole(role, members.filter((member) => member.role === role), snapshot);
+    renderLearners(snapshot);
+    this.#assignments.setRows(snapshot.slots.map((slot, index) => ({ ...slot, index })), snapshot.slots.length ? "" : "Unknown: no voter answers.");
     this.#table.setRows(members, snapshot.isReduced ? "The other members are unknown: no voter answers." : "");
   }
 }

@@ -1,4 +1,5 @@
 import { fetchDocument } from "./api.js";
+import { applySlots, listLearners, listSlots } from "./slots.js";
 
 // findLeadership returns the leader's own status or, if the leader did not answer, that of a member that follows it.
 // It returns undefined if there is no leader.
@@ -22,5 +23,10 @@ export async function fetchSnapshot() {
   const statuses = replies.flatMap((reply) => reply.status ?? []);
   if (!statuses.some((status) => status.name === source.name)) statuses.push(source);
   const voters = replicas.flatMap((reply) => (reply.role === "voter" && reply.status) || []);
-  return { time: Date.now(), source, isReduced, members, replicas, replies, statuses, voters, leadership: findLeadership(statuses) };
+  const leadership = findLeadership(statuses);
+  const slots = listSlots(leadership, source);
+  return {
+    time: Date.now(), source, isReduced, replicas, replies, statuses, voters, leadership, slots,
+    members: applySlots(members, slots, voters), learners: listLearners(voters, slots),
+  };
 }

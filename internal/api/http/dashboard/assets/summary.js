@@ -41,8 +41,34 @@ function describeLostQuorum(snapshot) {
   };
 }
 
+// describeLearner gives both remedies, because a replacement that waits and a voter that has been replaced are both learners.
+function describeLearner({ name, address }, slots) {
+  const owner = slots.find((slot) => slot.name === name);
+  const remedy = owner
+    ? `If it is to replace the voter at ${owner.address}, run \`quorlog voters assign ${name} --address ${address}\`. If it has been replaced, stop it.`
+    : "To give it a slot, see `quorlog voters assign --help`. Otherwise stop it.";
+  return `${name} at ${address} is a learner and does not vote. ${remedy}`;
+}
+
+// describeQuorum advises starting a silent voter only if no replacement waits for its slot.
+function describeQuorum(leads, { voters, slots, learners }) {
+  const silentNames = slots.map((slot) => slot.name).filter((name) => !voters.some((voter) => voter.name === name));
+  const stoppedNames = silentNames.filter((name) => !learners.some((learner) => learner.name === name));
+  const steps = learners.map((learner) => describeLearner(learner, slots));
+  if (stoppedNames.length) steps.push(`Start or replace ${formatNames(stoppedNames)}, or repair the network.`);
+  const absence = silentNames.length ? `; no answer from ${formatNames(silentNames)}` : "";
+  return { severity: steps.length ? "warning" : "healthy", text: `${leads} with a quorum${absence}`, steps };
+}
+
 function describeCluster(snapshot) {
-  const { leadership, voters } = snapshot;
+  const { leadership, voters, slots } = snapshot;
+  if (voters.length && voters.length >= slots.length && voters.every((voter) => voter.awaits_creation)) {
+    return {
+      severity: "error",
+      text: "No quorum: the voters await the creation of a cluster",
+      steps: ["Follow the voters' warnings. `quorlog cluster create` starts a cluster; if these voters had a log, bring it back first."],
+    };
+  }
   if (!leadership) return describeLostQuorum(snapshot);
   const leads = `${leadership.leader} leads term ${leadership.term}`;
   if (leadership.commit_stalled) {
@@ -50,7 +76,7 @@ function describeCluster(snapshot) {
     return { severity: "error", text: `Commits are stalled: ${leads}, but no majority stores its batches`, steps: steps ?? ["Run `quorlog status` for the cause."] };
   }
   if (!voters.some((voter) => voter.name === leadership.leader)) return { severity: "warning", text: `${leads}, but does not answer` };
-  return { severity: "healthy", text: `${leads} with a quorum` };
+  return describeQuorum(leads, snapshot);
 }
 
 // renderWarnings lists a warning once, with all members that report it.
