@@ -86,7 +86,7 @@ func (a *Authenticator) recordRefusal(err error, verified *Claims) {
 
 func (a *Authenticator) findRefusalReason(err error, verified *Claims) RefusalReason {
 	if verified == nil {
-		if err == error(errMissingToken) { //nolint:errorlint // errors.Is would match every error with the same code.
+		if err == errMissingToken { //nolint:errorlint // errors.Is would match every error with the same code.
 			return RefusalMissing
 		}
 		return RefusalInvalid

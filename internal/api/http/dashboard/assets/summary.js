@@ -66,7 +66,7 @@ function describeCluster(snapshot) {
     return {
       severity: "error",
       text: "No quorum: the voters await the creation of a cluster",
-      steps: ["Follow the voters' warnings. `quorlog cluster create` starts a cluster; if these voters had a log, bring it back first."],
+      steps: ["Follow the voters' warnings. `quorlog cluster create` starts a cluster; if these voters had a log, restore it first."],
     };
   }
   if (!leadership) return describeLostQuorum(snapshot);
