@@ -219,7 +219,7 @@ func TestInspectionAddressesOneMember(t *testing.T) {
 		t.Fatalf("members are %+v, error %v", members, err)
 	}
 	expectError(t, cluster.Attest(t.Context(), waiting.address, client.AttestNotRestored), nil)
-	expectError(t, cluster.Attest(t.Context(), waiting.address, client.AttestNotRestored), client.ErrInvalidRequest)
+	expectError(t, cluster.Attest(t.Context(), waiting.address, "takeover"), client.ErrInvalidRequest)
 }
 
 func TestAppendLeavesAGatewayThatStaysOverloaded(t *testing.T) {

@@ -39,6 +39,9 @@ so an equal ID implies one history, and all of the above is deleted. Checksum co
 - A copy's voter has stored the original's addresses. A gateway that was copied with production's ID, and had only the copy in `--join`, would have been led to production. A voter that is not at its slot's address now states no voters.
 - Gateways now ask for the voters after the election, which filled the voters' discovery cache for a second with a sample that lacked them. A client that connected then knew no gateway, and
   `tail_exits_beside_restarted_members` failed. An incomplete sample is now kept for 50 ms.
+- `TestVoterWithOtherHistoryCannotContaminateEmptyVoter` failed once in CI. A wiped voter takes the slots' addresses from any peer until it has a cluster, and the last statement
+  came from a voter on another cluster's disk. Only a change of the replicated state replaced that table, which the voter could not fetch from those addresses. It now drops another
+  cluster's table when it adopts an ID. The window is a few milliseconds, so no test forces it.
 
 ## Costs
 

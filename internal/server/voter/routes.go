@@ -95,6 +95,10 @@ func (m *mesh) updateMutualLocked(slot raft.VoterID) {
 
 // refreshRoutesLocked follows each tick. It ends the outbound connections to processes that have lost their slots.
 func (m *mesh) refreshRoutesLocked() {
+	// While this directory was empty, a voter on another cluster's disk may have stated its table last. Those addresses would keep this voter from the log.
+	if clusterID := m.consensus.replica.GetClusterID(); !clusterID.IsZero() && !m.table.clusterID.IsZero() && m.table.clusterID != clusterID {
+		m.table.merge(assignmentTable{clusterID: clusterID, slots: make(service.VoterAssignments, m.consensus.voterCount)})
+	}
 	m.publishAssignmentsLocked()
 	m.updateGossipLocked()
 	for slot := range raft.VoterID(m.consensus.voterCount) {
