@@ -54,9 +54,11 @@ async function* searchRequestID(requestID, scope) {
 async function* searchKey(key, scope) {
   // Without a leader, a member still serves the events that it has, and then fails to confirm the end of the log.
   const consistency = scope.source.leader ? "leader" : "follower";
+  let lagBound = scope.source.leader ? {} : { min_end_offset: 0 };
   for (let from = 0, eventCount = 0, isComplete = false; !isComplete; ) {
-    const page = await fetchPage(scope, { key, from, limit: lookupEventCount, consistency });
-    isComplete = page.next_offset === from || page.next_offset >= page.end_offset;
+    const page = await fetchPage(scope, { key, from, limit: lookupEventCount, consistency, ...lagBound });
+    if (page.end_unconfirmed) lagBound = {};
+    isComplete = !page.end_unconfirmed && (page.next_offset === from || page.next_offset >= page.end_offset);
     from = page.next_offset;
     eventCount += page.events.length;
     const range = isComplete ? `in the whole ${scope.topic ? "topic" : "log"}` : `before offset ${formatNumber(from)}; the rest of the log is not searched yet`;
