@@ -36,6 +36,7 @@ They replace takeovers, retirement, name ownership, the rules R10 to R12, refuta
 - **Epochs only from fences.** In seed 4954 a second process at a voter's address reported to a cold start. The owner returned with its marker, never stored that epoch, and was no witness after the next loss. Voters now also store the epochs that trusted peers state.
 - **Inheriting the epoch at the end of the fence.** A voter can copy committed batches before its fence, and would hold a clone's batches under a true epoch. It now takes the epoch of the first trusted peer that it hears.
 - **Answering every process that fails the dial check.** A clone would have sent its vector to a voter of the original that dialed a stale IP address. Only a sender with a lower generation or another address gets an answer.
+- **Merging no invitation at a verified voter.** A former owner that restarts with its marker, after all its peers have moved, hears only the invitation. It stayed verified and never copied (hang-805). It now merges one that states a higher generation of its slot.
 
 ## What it costs
 

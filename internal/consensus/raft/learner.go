@@ -49,7 +49,9 @@ func (r *Replica) handleInvitation(invitation *Message) {
 	if isAddressed && !r.isEpochConfirmed() && slices.Contains(invitation.KnownEpochs, r.state.Epochs.Current) {
 		r.confirmEpoch()
 	}
-	if isAddressed && r.isEpochConfirmed() && !r.isFenced() && r.observeSender(invitation) && invitation.Flags.Has(FlagLagging) {
+	// A former owner that reaches none of its peers is still verified, and learns of its successor only here.
+	isUnassigned := !r.isFenced() || r.announced.GetGeneration() < invitation.Vector[r.config.Self].GetGeneration()
+	if isAddressed && r.isEpochConfirmed() && isUnassigned && r.observeSender(invitation) && invitation.Flags.Has(FlagLagging) {
 		r.learner.copyUntil = r.now.Add(PauseTimeout)
 	}
 	r.replyToProcess(invitation, Message{

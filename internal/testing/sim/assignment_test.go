@@ -405,6 +405,21 @@ func TestVoterThatMissedEveryMoveFindsItsPeers(t *testing.T) {
 	})
 }
 
+func TestFormerOwnerWithAMarkerIsAssignedAfterAllPeersMoved(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.e.kill()
+		successor := s.e.replaceMachine()
+		s.assignAndVerify(successor)
+		for _, v := range []*voter{s.d, s.c, s.b, s.a} {
+			replacement := v.replaceMachine()
+			s.assignAndVerify(replacement)
+			replacement.removeRival()
+		}
+		successor.undoReplacement()
+		s.assignAndVerify(s.e)
+	})
+}
+
 // https://github.com/RedisLabs/redisraft/issues/44
 func TestMixedFaultsLeaveOneHistory(t *testing.T) {
 	runScript(t, func(s *script) {
