@@ -12,6 +12,10 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [replicated-state](replicated-state.md): Cursors, tokens and archive records in the log, without offsets
 - [commit-stalls](commit-stalls.md): A majority that answers but cannot commit
 - [batch-forwarding](batch-forwarding.md): Whether voters should forward the leader's batches
+- [cluster-fork](cluster-fork.md): Forking a cluster
+- [explicit-creation](explicit-creation.md): Explicit creation, and a pinned cluster ID
+- [generations-and-epochs](generations-and-epochs.md): Generations and the cold-start epoch replace takeovers and proofs of origin
+- [voter-assignments](voter-assignments.md): Voter assignments in the server
 
 ## Appends
 
@@ -34,6 +38,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [wakeup-coalescing](wakeup-coalescing.md): Attempts to cut the CPU time of 600 gateways and their leader
 - [gateway-threads](gateway-threads.md): One thread on a gateway while that suffices
 - [client-budgets](client-budgets.md): Bounds on the memory of all of a member's clients
+- [overload-collapse](overload-collapse.md): Retries with short timeouts sustained an overload
 
 ## Storage
 
@@ -49,6 +54,8 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [restore-from-survivors](restore-from-survivors.md): Merging voters' directories and the archive; unproven events; forks
 - [archive-costs](archive-costs.md): Uploads that fail verification; a scrubber that allows tiering
 - [archive-safeguards](archive-safeguards.md): Empty voters beside an archive, the upload at shutdown, and removal on a full disk
+- [stated-restore](stated-restore.md): Manifests, and a restore with a stated end
+- [superseding](superseding.md): Superseding, and followers as sources
 
 ## Reads
 
@@ -65,6 +72,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [cursor-delivery](cursor-delivery.md): When `tail --cursor` may count an event as delivered
 - [cursor-quotas](cursor-quotas.md): Abandoned cursors and random group IDs
 - [reads-by-time](reads-by-time.md): A future `since`, and Kafka's search by time
+- [latest-time-of-a-batch](latest-time-of-a-batch.md): Reads by time while clocks disagree
 
 ## Failure detection
 
@@ -93,6 +101,13 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [kafka-partitions](kafka-partitions.md): Partitions as views of the log, and request IDs in a header
 - [kafka-routing](kafka-routing.md): Which member serves a Kafka client
 - [kafka-speed](kafka-speed.md): Latency and throughput of the Kafka API
+- [conditions-that-a-request-must-state](conditions-that-a-request-must-state.md): A request states the condition that only its sender knows
+- [exports-state-their-appends](exports-state-their-appends.md): Exports state the size of each append, and copies name Kafka records by index
+- [kafka-honour-or-refuse](kafka-honour-or-refuse.md): What a Kafka client asks for is honoured or refused
+- [kafka-large-requests](kafka-large-requests.md): Large Kafka requests are scanned, and charged for their entries
+- [kafka-replicated-groups](kafka-replicated-groups.md): Kafka groups and commit metadata in the replicated state
+- [partition-counts](partition-counts.md): The voters count each partition's events
+- [requiring-wire-version-3](requiring-wire-version-3.md): Members and clients need wire version 3
 
 ## Security
 
@@ -111,6 +126,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [dashboard](dashboard.md): The dashboard and metrics
 - [upgrades](upgrades.md): Wire versions and the feature level, beside a release that has neither
 - [operations](operations.md): A run of the operations guide on virtual machines
+- [operator-views](operator-views.md): Operator views state what a member knows
 
 ## Measurement
 
@@ -122,6 +138,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [faults-on-separate-machines](faults-on-separate-machines.md): What Go clients wait across machines, a trace of a lost zone, and a comparison with v0.1.0
 - [failover-on-separate-machines](failover-on-separate-machines.md): Latency, failover and catch-up across machines
 - [latency-on-separate-machines](latency-on-separate-machines.md): Each setting's effect across machines, the start of a peak, and follower lag
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes at the tenfold load
 
 ## Verification
 
@@ -141,10 +158,11 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [assumptions-kafka](assumptions-kafka.md): Assumptions about Kafka, compared with its source
 - [assumptions-network](assumptions-network.md): Assumptions about TCP, Linux and libraries, compared with their sources
 - [package-tree](package-tree.md): Directories for the subsystems
+- [ci-queue](ci-queue.md): CI as one queue of jobs
 
 ## Bugs
 
-Each entry says who found a bug, how it showed, its cause, its fix or the attempts at one, and its tests. The [README](../README.md#known-issues) lists those that are open.
+Each entry says who found a bug, how it showed, its cause, its fix or the attempts at one, and its tests. [Known issues](../docs/known-issues.md) lists those that are open.
 
 - [loss-1-kafkajs-empty-produce](loss-1-kafkajs-empty-produce.md): kafkajs took the answer to an empty Produce for success
 - [loss-2-successor-of-refused-kafka-batch](loss-2-successor-of-refused-kafka-batch.md): A Kafka batch was acknowledged after its predecessor was refused
@@ -213,7 +231,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [loss-410-unmounted-subdirectory-of-archive](loss-410-unmounted-subdirectory-of-archive.md): `restore` took an absent mount below the archive's root for an empty directory
 - [loss-440-truncated-source-beside-archive](loss-440-truncated-source-beside-archive.md): `restore` accepted an interrupted copy of a survivor
 - [loss-441-sealed-last-segment](loss-441-sealed-last-segment.md): A directory of v0.2.0 passed for complete without its last segment
-- [loss-449-copy-without-segment-and-index](loss-449-copy-without-segment-and-index.md): A copy of a v0.2.0 directory lacks its last segment and the sparse index files (open)
+- [loss-449-copy-without-segment-and-index](loss-449-copy-without-segment-and-index.md): A copy of a v0.2.0 directory lacks its last segment and the sparse index files
 - [loss-480-unordered-resends-behind-a-chain-gap](loss-480-unordered-resends-behind-a-chain-gap.md): An upload with acks=0 lost records after one burst of refusals
 - [loss-481-unordered-resends-fill-a-small-window](loss-481-unordered-resends-fill-a-small-window.md): An upload with acks=0 crawled above a small client window
 - [loss-490-repeated-takeover-vouches-for-copy](loss-490-repeated-takeover-vouches-for-copy.md): A takeover vouched for a copy after a restart or a lost response
@@ -252,7 +270,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [wrong-28-sarama-replays-topic](wrong-28-sarama-replays-topic.md): sarama replayed a topic after `cursors set` to the end
 - [wrong-29-import-repeats-resent-record](wrong-29-import-repeats-resent-record.md): An import repeated a Kafka record that its producer had resent
 - [wrong-30-live-group-listed-empty](wrong-30-live-group-listed-empty.md): A live Kafka group was `Empty` after its coordinator restarted
-- [wrong-31-follower-serves-copy](wrong-31-follower-serves-copy.md): A restarted follower serves a copy (open)
+- [wrong-31-follower-serves-copy](wrong-31-follower-serves-copy.md): A restarted follower serves a copy
 - [wrong-32-exports-of-earlier-releases](wrong-32-exports-of-earlier-releases.md): Exports of earlier releases let an import split an append
 - [wrong-40-copy-at-equal-addresses](wrong-40-copy-at-equal-addresses.md): Restore returns the events of a copy that ran at the original's addresses
 - [wrong-41-cluster-without-a-trace](wrong-41-cluster-without-a-trace.md): A reader of a cluster that left no trace continues after a second restore
@@ -276,9 +294,9 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [wrong-280-offset-as-idempotency-key](wrong-280-offset-as-idempotency-key.md): The advised idempotency key changed its meaning after a restore
 - [wrong-290-move-reported-at-later-offset](wrong-290-move-reported-at-later-offset.md): `restore --source` reported a move at an offset where none had happened
 - [wrong-291-copy-with-only-first-segment](wrong-291-copy-with-only-first-segment.md): `verify` accepted a copy of v0.2.0 that had only its first segment
-- [wrong-292-verify-of-a-first-segment](wrong-292-verify-of-a-first-segment.md): `verify` calls a lagging v0.2.0 voter with one small segment damaged (open)
+- [wrong-292-verify-of-a-first-segment](wrong-292-verify-of-a-first-segment.md): `verify` calls a lagging v0.2.0 voter with one small segment damaged
 - [wrong-293-returning-voters-called-a-copy](wrong-293-returning-voters-called-a-copy.md): Voters that returned to former addresses were called a copy
-- [wrong-411-zero-filled-tail](wrong-411-zero-filled-tail.md): `verify` accepts a killed voter's copy that ends in zeros (open)
+- [wrong-411-zero-filled-tail](wrong-411-zero-filled-tail.md): `verify` accepts a killed voter's copy that ends in zeros
 - [wrong-442-verify-during-checkpoint-copy](wrong-442-verify-during-checkpoint-copy.md): `verify` reported damage after a kill during a checkpoint copy
 - [wrong-450-resume-hint-repeats-events](wrong-450-resume-hint-repeats-events.md): The resume hint of `read` repeated events after a signal
 - [wrong-460-unconfirmed-predecessor-missing](wrong-460-unconfirmed-predecessor-missing.md): A deposed leader reported an acknowledged predecessor as missing
@@ -301,8 +319,8 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [security-280-interrupted-erasure](security-280-interrupted-erasure.md): An interrupted erasure left most of the key
 - [security-340-renewal-by-name](security-340-renewal-by-name.md): `token renew NAME` undid a revocation
 - [security-341-renewal-of-a-removed-key](security-341-renewal-of-a-removed-key.md): `token renew NAME` undid a revocation after a rotation
-- [security-412-renewal-after-second-rotation](security-412-renewal-after-second-rotation.md): `token renew NAME` undoes a revocation after a second rotation (open)
-- [security-502-renewal-beside-permanent-token-of-removed-key](security-502-renewal-beside-permanent-token-of-removed-key.md): `token renew NAME` undoes a revocation beside a removed key's token without an expiry (open)
+- [security-412-renewal-after-second-rotation](security-412-renewal-after-second-rotation.md): `token renew NAME` undoes a revocation after a second rotation
+- [security-502-renewal-beside-permanent-token-of-removed-key](security-502-renewal-beside-permanent-token-of-removed-key.md): `token renew NAME` undoes a revocation beside a removed key's token without an expiry
 - [crash-1-accept-before-reservation](crash-1-accept-before-reservation.md): Reconnecting HTTP clients used up the descriptors of a voter
 - [crash-2-unbounded-concurrent-reads](crash-2-unbounded-concurrent-reads.md): Thousands of connections each held a read
 - [crash-3-uncharged-key-lookups](crash-3-uncharged-key-lookups.md): Key lookups exceeded the memory limit
@@ -398,14 +416,14 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-142-compressed-produce-shares-one-deadline](hang-142-compressed-produce-shares-one-deadline.md): The parts of a compressed Produce share one deadline
 - [hang-143-fetch-waits-for-its-own-memory](hang-143-fetch-waits-for-its-own-memory.md): Consumers that started together on small gateways received nothing
 - [hang-150-unflushed-index-behind-the-log](hang-150-unflushed-index-behind-the-log.md): No voter served a checkpoint, because a rebuilt index was never flushed
-- [hang-160-overload-burst](hang-160-overload-burst.md): A burst of retrying producers can fail appends (open)
+- [hang-160-overload-burst](hang-160-overload-burst.md): A burst of retrying producers can fail appends
 - [hang-161-sarama-retries](hang-161-sarama-retries.md): sarama used up its retries after a broken connection (partly fixed)
 - [hang-162-single-moves-after-a-relocation](hang-162-single-moves-after-a-relocation.md): A gateway rejected single moves after one voter had seen a relocation
 - [hang-163-cancelled-backlog](hang-163-cancelled-backlog.md): A backlog of cancelled calls did not drain on a slow link
 - [hang-210-resends-without-acks-deadlock](hang-210-resends-without-acks-deadlock.md): Resends with `acks=0` deadlocked a small gateway
-- [hang-211-large-requests-refuse-each-other](hang-211-large-requests-refuse-each-other.md): Large Produce requests make each other fail (open)
+- [hang-211-large-requests-refuse-each-other](hang-211-large-requests-refuse-each-other.md): Large Produce requests make each other fail
 - [hang-212-follower-with-blocked-kafka-port](hang-212-follower-with-blocked-kafka-port.md): franz-go and sarama stay with a follower that they cannot reach
-- [hang-220-no-voter-stays-verified](hang-220-no-voter-stays-verified.md): A gateway rejects single moves after one voter has missed every other voter's recovery (open)
+- [hang-220-no-voter-stays-verified](hang-220-no-voter-stays-verified.md): A gateway rejects single moves after one voter has missed every other voter's recovery
 - [hang-230-expired-appends-free-the-window](hang-230-expired-appends-free-the-window.md): A queue in front of the leader outlasted the timeout and sustained itself
 - [hang-240-leaderless-member-hides-archive-failure](hang-240-leaderless-member-hides-archive-failure.md): A member without a leader hid a failed archive from a tail
 - [hang-250-ready-before-index](hang-250-ready-before-index.md): a replaced voter was ready long before its index let it lead
@@ -414,10 +432,10 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-281-parallel-key-reads-on-a-slow-link](hang-281-parallel-key-reads-on-a-slow-link.md): The parallel reads of a key starve its first batch on a slow link
 - [hang-282-heap-zeroed-at-start](hang-282-heap-zeroed-at-start.md): Some starts of a voter zeroed 1 GiB
 - [hang-283-copy-back-reads-two-pages](hang-283-copy-back-reads-two-pages.md): A copy back that started inside a Kafka batch read two pages for each record
-- [hang-284-long-round-trip-makes-replies-overdue](hang-284-long-round-trip-makes-replies-overdue.md): A long round trip makes replies overdue (open)
+- [hang-284-long-round-trip-makes-replies-overdue](hang-284-long-round-trip-makes-replies-overdue.md): A long round trip makes replies overdue
 - [hang-285-restart-of-a-copys-voter](hang-285-restart-of-a-copys-voter.md): The restart of a copy's voter retired the original's voters
-- [hang-286-stale-relocation-baseline](hang-286-stale-relocation-baseline.md): The baseline of an earlier move hides a verified peer (open)
-- [hang-287-superseded-directory-refuted](hang-287-superseded-directory-refuted.md): An intact directory is refuted by incarnations that a copy gave it (open)
+- [hang-286-stale-relocation-baseline](hang-286-stale-relocation-baseline.md): The baseline of an earlier move hides a verified peer
+- [hang-287-superseded-directory-refuted](hang-287-superseded-directory-refuted.md): An intact directory is refuted by incarnations that a copy gave it
 - [hang-288-moved-voter-withholds-a-committed-batch](hang-288-moved-voter-withholds-a-committed-batch.md): A moved voter waited to copy a batch of which it had the only good copy
 - [hang-290-interrupted-recovery-keeps-former-addresses](hang-290-interrupted-recovery-keeps-former-addresses.md): A restart during a recovery kept addresses in use among the former ones
 - [hang-310-requests-in-parts-deadlock](hang-310-requests-in-parts-deadlock.md): Produce requests in parts deadlocked a small gateway
@@ -427,13 +445,13 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-330-cancelled-dependent-backlog](hang-330-cancelled-dependent-backlog.md): A backlog of cancelled `AppendAfter` calls does not drain on a slow link
 - [hang-340-slow-dns-binds-former-address](hang-340-slow-dns-binds-former-address.md): Slow DNS left a restarted voter on its former IP address
 - [hang-451-read-ignores-timeout](hang-451-read-ignores-timeout.md): `read` ignored `--timeout` while members had no leader
-- [hang-470-stored-copy-incarnations-refute-voter](hang-470-stored-copy-incarnations-refute-voter.md): An intact voter is refuted by the incarnations that a copy gave its peers (open)
+- [hang-470-stored-copy-incarnations-refute-voter](hang-470-stored-copy-incarnations-refute-voter.md): An intact voter is refuted by the incarnations that a copy gave its peers
 - [hang-510-calls-fail-in-map-order](hang-510-calls-fail-in-map-order.md): A Producer above its window stalls after a move
-- [hang-551-producers-of-one-client-stall](hang-551-producers-of-one-client-stall.md): Several Producers of one client stall after a move (open)
+- [hang-551-producers-of-one-client-stall](hang-551-producers-of-one-client-stall.md): Several Producers of one client stall after a move
 - [promise-1-first-follower-read-without-quorum](promise-1-first-follower-read-without-quorum.md): A member's first follower read needed a quorum
 - [promise-2-intact-events-beside-lost-object](promise-2-intact-events-beside-lost-object.md): An unreadable archive failed reads that did not need it
 - [promise-3-upload-without-quorum](promise-3-upload-without-quorum.md): A secure upload omitted results
-- [promise-4-payload-limit](promise-4-payload-limit.md): An append whose topics alternate is too large (open)
+- [promise-4-payload-limit](promise-4-payload-limit.md): An append whose topics alternate is too large
 - [promise-5-fast-path-write-timeout](promise-5-fast-path-write-timeout.md): The HTTP fast path kept a client that did not read
 - [promise-6-expired-tokens](promise-6-expired-tokens.md): Expired tokens made no room
 - [promise-7-no-free-inodes](promise-7-no-free-inodes.md): Disks without free inodes were reported as stalled
@@ -457,8 +475,8 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [promise-120-prune-of-running-pipe-consumer](promise-120-prune-of-running-pipe-consumer.md): `cursors prune` deleted the cursor of a running pipe consumer
 - [promise-130-advice-to-start-no-voter](promise-130-advice-to-start-no-voter.md): The status advised starting an empty list of voters, or attesting
 - [promise-200-contradicted-voter-accepts-attestation](promise-200-contradicted-voter-accepts-attestation.md): A voter accepted the attestation that its warning called false
-- [promise-220-switch-during-archive-outage](promise-220-switch-during-archive-outage.md): A switch to host names during an archive outage is recorded as a move (open)
-- [promise-240-different-lists-under-previous-leader](promise-240-different-lists-under-previous-leader.md): Lists with different prefixes wait for each other on a distant gateway (open)
+- [promise-220-switch-during-archive-outage](promise-220-switch-during-archive-outage.md): A switch to host names during an archive outage is recorded as a move
+- [promise-240-different-lists-under-previous-leader](promise-240-different-lists-under-previous-leader.md): Lists with different prefixes wait for each other on a distant gateway
 - [promise-241-read-outlasts-timeout](promise-241-read-outlasts-timeout.md): `Client.Read` could outlast `Config.Timeout`
 - [promise-260-prune-deletes-cursors-of-joining-group](promise-260-prune-deletes-cursors-of-joining-group.md): `cursors prune` deleted the cursors of a Kafka group that joined while it ran
 - [promise-261-tail-exits-during-loss-of-quorum](promise-261-tail-exits-during-loss-of-quorum.md): `tail --cursor` and `tail --since` exited during a loss of the quorum
@@ -466,7 +484,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [promise-271-issue-drops-shared-hosts](promise-271-issue-drops-shared-hosts.md): `credentials issue` dropped the shared host names
 - [promise-272-second-renewal-by-name](promise-272-second-renewal-by-name.md): `token renew NAME` worked only once
 - [promise-284-short-timeout-beside-silent-voters](promise-284-short-timeout-beside-silent-voters.md): A tail with a short timeout exits beside silent voters
-- [promise-285-running-voter-cancels-takeover](promise-285-running-voter-cancels-takeover.md): A running old voter cancels the takeover of a slow replacement (open)
+- [promise-285-running-voter-cancels-takeover](promise-285-running-voter-cancels-takeover.md): A running old voter cancels the takeover of a slow replacement
 - [promise-286-attestation-before-the-comparison](promise-286-attestation-before-the-comparison.md): For 3 s, voters accepted an attestation beside a conflict
 - [promise-302-diverged-voter-accepts-attestation](promise-302-diverged-voter-accepts-attestation.md): A voter accepted an attestation although a handshake had contradicted its log
 - [promise-401-attestation-beside-conflict-and-unanswered-fence](promise-401-attestation-beside-conflict-and-unanswered-fence.md): A voter with an unanswered fence accepted an attestation beside a conflict
@@ -478,10 +496,10 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [promise-491-refused-takeover-omits-missing-voters](promise-491-refused-takeover-omits-missing-voters.md): The refusal of a takeover said that all other voters answer
 - [promise-501-empty-directory-of-another-cluster](promise-501-empty-directory-of-another-cluster.md): the refusal at another cluster's empty directory did not name `--cluster-id`
 - [promise-503-expired-certificate-beside-renewed-one](promise-503-expired-certificate-beside-renewed-one.md): `renew --ca-cert` refused a file with the renewed certificate and the expired one
-- [promise-511-tail-with-timeout-of-one-second](promise-511-tail-with-timeout-of-one-second.md): A tail with a timeout of 1 s exits beside silent voters (open)
-- [promise-520-distant-voters-miss-confirmation](promise-520-distant-voters-miss-confirmation.md): Distant voters never report a missing predecessor (open)
+- [promise-511-tail-with-timeout-of-one-second](promise-511-tail-with-timeout-of-one-second.md): A tail with a timeout of 1 s exits beside silent voters
+- [promise-520-distant-voters-miss-confirmation](promise-520-distant-voters-miss-confirmation.md): Distant voters never report a missing predecessor
 - [promise-521-held-founder-not-named](promise-521-held-founder-not-named.md): Founders named no voter while one could not check the archive
-- [promise-530-read-times-out-on-partitioned-members](promise-530-read-times-out-on-partitioned-members.md): `read` times out on partitioned members before it tries a healthy one (open)
+- [promise-530-read-times-out-on-partitioned-members](promise-530-read-times-out-on-partitioned-members.md): `read` times out on partitioned members before it tries a healthy one
 - [promise-531-cursor-on-slow-terminal](promise-531-cursor-on-slow-terminal.md): `tail --cursor` on a slow terminal did not save what it had printed before a signal
 - [limit-1-unconfirmed-end-of-a-page](limit-1-unconfirmed-end-of-a-page.md): A follower page did not say that its end was unconfirmed
 - [limit-2-delayed-cursor-write](limit-2-delayed-cursor-write.md): A delayed HTTP cursor write overwrote a later one

@@ -1,0 +1,24 @@
+# CI as one queue of jobs
+
+## Problem
+
+CI took 33 to 41 minutes on 32 cores, in 14 stages that ran in series. Some stages saturated the CPUs, and others mostly waited. It also had holes:
+no result of an open bug's case failed it, 16 long cases never ran, scenarios ignored their counts of elections and failed appends, and each run drew new seeds, so a commit could pass locally and fail at the gate.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Run the stages at the same time | Not tried again. [Contended CPUs](test-stress.md) made real-time tests fail. |
+| Give computing jobs the idle scheduling class, on all CPUs | Not tried. It keeps every CPU busy, but still shares caches and the host's CPU allowance with the real-time jobs. |
+| Give each job CPUs of its own | A case averages under half a core and bursts to several, so this wastes most of the machine or starves the bursts. |
+| **Sets of eight CPUs, each running one class of jobs** | Chosen. Bursts average out within a set, and a set changes its class when it is empty. |
+
+The queue is longest first, by the times in `.ci/costs.txt`. Jobs that need a whole set go first, because they could otherwise start only at the end.
+Each end-to-end test under the race detector, each planted bug and each case is a job of its own, so one pattern selects a subsystem's checks.
+
+## What failed
+
+- **`wait4` alone cannot measure a case,** because the kernel reaps a PID namespace's processes without charging them to its first one. The harness now reaps them itself.
+- **Costs that were recorded on busy CPUs** have long wall times and therefore low mean loads. A run with them packed a real-time set to 90%. Record them on an idle machine.
+- **The planted bug for the power cuts** first ran the whole of `random_power_cuts.py`, which took 226 s and 300 CPU seconds to list its violations. It now stops at the first finding, after about 40 s.
