@@ -20,9 +20,9 @@ type Result struct {
 	Scenario    string `json:"scenario"`
 	Seed        uint64 `json:"seed"`
 	MemberCount int    `json:"member_count"`
-	// IsPassed is true if there are no Failures. Missed targets do not affect it.
+	// IsPassed is true if there are no Failures. Of the missed targets, only the enforced ones affect it.
 	IsPassed bool `json:"passed"`
-	// Failures are violated promises, unmet expectations, and exits or panics of members.
+	// Failures are violated promises, unmet expectations, missed enforced targets, and exits or panics of members.
 	Failures []string `json:"failures,omitempty"`
 	// VoterStatuses are those at the first unmet expectation.
 	VoterStatuses []service.Status  `json:"voter_statuses,omitempty"`

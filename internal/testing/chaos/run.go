@@ -151,13 +151,14 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 		r.executeScenario(ctx)
 	}
 	r.addFailure(context.Cause(r.ctx))
+	// A missed target can fail the run, and the cleanups keep the members' logs only after a failure.
+	r.result.evaluateTargets(scenario.Targets)
 	for _, cleanup := range slices.Backward(r.cleanups) {
 		r.addFailure(cleanup())
 	}
 	if ctx.Err() != nil {
 		return r.result, context.Cause(ctx)
 	}
-	r.result.evaluateTargets(scenario.Targets)
 	r.result.IsPassed = len(r.result.Failures) == 0
 	return r.result, r.result.writeFiles(r.getOutputPrefix())
 }
