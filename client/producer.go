@@ -46,7 +46,9 @@ type Producer struct {
 	// queue holds the appends that have not been passed to their callback, in order.
 	queue []*pendingAppend
 	// sendIndex is at most the index in queue of the first append in stateWaiting.
+	// Those before it that are in stateSent are on session, which is that of the latest attempt.
 	sendIndex int
+	session   *session
 	// deadline is when retries stop. It is postponed whenever the first append succeeds.
 	deadline time.Time
 	delays   retrySchedule

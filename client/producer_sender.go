@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -29,6 +30,8 @@ type pendingAppend struct {
 
 	state  appendState
 	copies appendCopies
+	// session carries the latest copy. It is nil if no connection could be opened for that.
+	session *session
 	// hadPendingPredecessor is true if the latest attempt was sent before its predecessor finished.
 	hadPendingPredecessor bool
 	receipt               Receipt
@@ -88,8 +91,8 @@ type appendCopy struct {
 }
 
 func (p *Producer) sendWaitingAppends() {
-	waiting, deadline := p.takeWaitingAppends()
-	if len(waiting) == 0 {
+	deadline, isDue := p.prepareAttempt()
+	if !isDue {
 		return
 	}
 	var err error
@@ -101,7 +104,7 @@ func (p *Producer) sendWaitingAppends() {
 	}
 	// There is no SendTime. The window bounds the backlog, and one refusal would waste all later appends.
 	request := clientproto.Request{Kind: clientproto.KindAppend, Timeout: getAttemptTimeout(deadline)}
-	for _, sent := range waiting {
+	for _, sent := range p.takeWaitingAppends(current) {
 		if err == nil {
 			request.Append, request.ChainPosition = sent.request, sent.position
 			err = current.startCall(&request, func(reply clientproto.Reply, err error) {
@@ -116,29 +119,54 @@ func (p *Producer) sendWaitingAppends() {
 	}
 }
 
-// takeWaitingAppends moves the appends that are due to stateSent, in order.
-func (p *Producer) takeWaitingAppends() (waiting []appendCopy, deadline time.Time) {
+// prepareAttempt reports whether a waiting append is due. It fails the first append if too little time remains for its retry.
+func (p *Producer) prepareAttempt() (deadline time.Time, isDue bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.needsBudget || time.Now().Before(p.retryTime) {
-		return nil, p.deadline
+		return p.deadline, false
 	}
 	p.retryTime = time.Time{}
 	if p.getStopReasonLocked() != nil {
-		return nil, p.deadline
+		return p.deadline, false
 	}
 	if first := p.queue[0]; first.state == stateWaiting && first.err != nil && time.Until(p.deadline) < minAttemptDuration {
 		first.finishWithError(addStopReason(first.err, context.DeadlineExceeded))
-		return nil, p.deadline
+		return p.deadline, false
 	}
-	for ; p.sendIndex < len(p.queue) && (p.sendIndex == 0 || !p.lacksQuorum && !p.isFirstOverloaded); p.sendIndex++ {
-		if pending := p.queue[p.sendIndex]; pending.state == stateWaiting {
-			pending.state, pending.hadPendingPredecessor = stateSent, p.sendIndex > 0
+	return p.deadline, slices.ContainsFunc(p.listUnsentLocked(), func(pending *pendingAppend) bool { return pending.state == stateWaiting })
+}
+
+// listUnsentLocked returns the appends from sendIndex on that may be sent if they are waiting.
+func (p *Producer) listUnsentLocked() []*pendingAppend {
+	if p.lacksQuorum || p.isFirstOverloaded {
+		return p.queue[min(p.sendIndex, 1):1]
+	}
+	return p.queue[p.sendIndex:]
+}
+
+// takeWaitingAppends moves the appends that may be sent on current to stateSent, in order.
+//
+// It stops at an append that awaits its result on another session. If that session failed, the successors would
+// fill the client window of current's member, which would then refuse the predecessor until they expire.
+func (p *Producer) takeWaitingAppends(current *session) (waiting []appendCopy) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if current != p.session {
+		p.session, p.sendIndex = current, 0
+	}
+	for _, pending := range p.listUnsentLocked() {
+		if pending.state == stateSent && pending.session != current {
+			break
+		}
+		if pending.state == stateWaiting {
+			pending.state, pending.session, pending.hadPendingPredecessor = stateSent, current, p.sendIndex > 0
 			pending.position.RaiseSettledCount(p.nextPosition.SettledCount)
 			waiting = append(waiting, appendCopy{pending, pending.copies.startCopy(&p.client.servers.counters)})
 		}
+		p.sendIndex++
 	}
-	return waiting, p.deadline
+	return waiting
 }
 
 func (p *Producer) recordResult(sent appendCopy, receipt Receipt, err error, isSent bool) {
@@ -205,7 +233,7 @@ func (p *Producer) reportResults() (isIdle bool) {
 		p.deadline, p.delays = time.Now().Add(p.client.timeout), retrySchedule{}
 	}
 	if len(p.queue) == 0 {
-		p.newest, p.isRunning, p.retryTime, p.needsBudget = nil, false, time.Time{}, false
+		p.newest, p.session, p.isRunning, p.retryTime, p.needsBudget = nil, nil, false, time.Time{}, false
 	}
 	return !p.isRunning
 }
