@@ -114,6 +114,7 @@ func (m *mesh) dialUntilConnected(ctx context.Context, slot raft.VoterID, lane l
 			}
 		}
 	}
+	var nextRedialTime time.Time
 	for attempt, start := 0, time.Now(); ; attempt++ {
 		if addresses := m.listAddresses(slot); len(addresses) > 0 {
 			go dialOnce(addresses[attempt%len(addresses)])
@@ -125,7 +126,12 @@ func (m *mesh) dialUntilConnected(ctx context.Context, slot raft.VoterID, lane l
 			return dialedConn{}, false
 		case <-m.peers[slot][lane].redial:
 			// A process that this voter refuses would otherwise trigger dials without a pause, and get them in turn.
-			notify.Sleep(ctx, min(time.Since(start)/40, minDialInterval))
+			select {
+			case dialed := <-connected:
+				return dialed, true
+			case <-time.After(time.Until(nextRedialTime)):
+			}
+			nextRedialTime = time.Now().Add(min(time.Since(start)/40, minDialInterval))
 		case <-time.After(min(max(time.Since(start)/40, minDialInterval), maxDialInterval)):
 		}
 	}
