@@ -24,11 +24,11 @@ func ReadCosts(path string) (Costs, error) {
 	costs := Costs{}
 	for line := range strings.Lines(string(content)) {
 		var name string
-		var wallSeconds, cpuSeconds time.Duration
+		var wallSeconds, cpuSeconds int
 		if _, err := fmt.Sscanf(line, "%s %d %d", &name, &wallSeconds, &cpuSeconds); err != nil {
 			return nil, fmt.Errorf("%s: line %q is not a name, wall seconds and CPU seconds: %w", path, line, err)
 		}
-		costs[name] = Cost{WallTime: wallSeconds * time.Second, CPUTime: cpuSeconds * time.Second}
+		costs[name] = Cost{WallTime: time.Duration(wallSeconds) * time.Second, CPUTime: time.Duration(cpuSeconds) * time.Second}
 	}
 	return costs, nil
 }
