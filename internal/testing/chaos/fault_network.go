@@ -46,6 +46,18 @@ func keepMembersAlive(original fault) fault {
 	return original
 }
 
+// isolateFor isolates members for exactly duration, which injectFor would exceed by the time to change the firewall.
+func isolateFor(duration time.Duration, members selector) step {
+	// It is not disabling, because the checker would count the time until it is healed.
+	return injectFor(duration, fault{name: isolate.name, getConditions: func(r *run, names []string) netfault.Conditions {
+		conditions := isolate.getConditions(r, names)
+		for index := range conditions.Drops {
+			conditions.Drops[index].Duration = duration
+		}
+		return conditions
+	}}, members)
+}
+
 // vanishMembers stops members whose kernel can no longer report that, as when their hosts lose power.
 func vanishMembers(members selector) step {
 	return composeSteps(injectFault(disconnect, members), injectFault(halt, members))

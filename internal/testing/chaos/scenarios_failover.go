@@ -58,7 +58,7 @@ var failoverScenarios = []Scenario{
 		Name:        "leader-links-flap",
 		Description: "All links of the current leader drop for 900 ms, ten times.",
 		Targets:     []Target{noFailedAppend, targetAtMost(figureElections, 1)},
-		steps:       []step{repeatSteps(10, injectFor(toleratedPause, isolate, selectLeader), sleepFor(time.Second))},
+		steps:       []step{repeatSteps(10, isolateFor(toleratedPause, selectLeader), sleepFor(time.Second))},
 	},
 	newLeaderChangeScenario("leader-cannot-receive", "The leader can send but not receive.", 1300,
 		injectFault(dropPackets("drop incoming", selectAllMembers, incoming, 100), firstLeader)),

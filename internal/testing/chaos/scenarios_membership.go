@@ -118,10 +118,9 @@ func starveMembers(members selector) step {
 		var cycles errgroup.Group
 		for index, name := range names {
 			stopMember := func(r *run) error { return r.cluster.Pause(name) }
-			resumeMember := func(r *run) error { return r.cluster.Resume(name) }
 			schedule := composeSteps(
 				sleepFor(cycleDuration*time.Duration(index)/time.Duration(len(names))),
-				repeatSteps(max(1, int(r.config.Duration/cycleDuration)), stopMember, sleepFor(cycleDuration-runDuration), resumeMember, sleepFor(runDuration)),
+				repeatSteps(max(1, int(r.config.Duration/cycleDuration)), stopMember, sleepFor(cycleDuration-runDuration), grantTimeSlice(name, runDuration)),
 			)
 			cycles.Go(func() error { return schedule(r) })
 		}

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"strings"
+	"time"
 )
 
 const deleteTablesScript = "add table ip chaos\ndelete table ip chaos\nadd table netdev chaos\ndelete table netdev chaos\n"
@@ -17,6 +18,9 @@ const deleteTablesScript = "add table ip chaos\ndelete table ip chaos\nadd table
 type Drop struct {
 	Sources, Destinations []netip.Addr
 	Percent               int
+	// Duration, unless 0, makes the kernel end the drops after that time. It restarts with each change of the conditions.
+	// Ending them by SetConditions would add the run time of nft, which can exceed 100 ms.
+	Duration time.Duration
 }
 
 // Conditions is a set of faults. The zero value is a healthy network.
@@ -42,7 +46,7 @@ func (n *Network) SetConditions(conditions Conditions) error {
 		return err
 	}
 	// A drop on output would fail the sender's system call with EPERM.
-	tables := formatTable("ip", "input", formatDropRules(conditions.Drops)) + formatTable("netdev", "ingress device lo", delayRules)
+	tables := formatDropTable(conditions.Drops) + formatTable("netdev", "ingress device lo", "", delayRules)
 	if tables != n.tables {
 		if err := runScript(deleteTablesScript+tables, "nft", "-f", "-"); err != nil {
 			return err
@@ -52,11 +56,11 @@ func (n *Network) SetConditions(conditions Conditions) error {
 	return errors.Join(n.closeUnusedLines(conditions.Delays), n.setCaps(conditions.Caps))
 }
 
-func formatTable(family, hook, rules string) string {
+func formatTable(family, hook, sets, rules string) string {
 	if rules == "" {
 		return ""
 	}
-	return fmt.Sprintf("table %s chaos {\nchain faults {\ntype filter hook %s priority 0\n%s}\n}\n", family, hook, rules)
+	return fmt.Sprintf("table %s chaos {\n%schain faults {\ntype filter hook %s priority 0\n%s}\n}\n", family, sets, hook, rules)
 }
 
 func runScript(script, program string, arguments ...string) error {
@@ -68,20 +72,24 @@ func runScript(script, program string, arguments ...string) error {
 	return nil
 }
 
-func formatDropRules(drops []Drop) string {
-	var rules strings.Builder
-	for _, drop := range drops {
+func formatDropTable(drops []Drop) string {
+	var sets, rules strings.Builder
+	for index, drop := range drops {
 		match := formatMatch(drop.Sources, drop.Destinations)
 		if match == "" {
 			continue
 		}
 		rules.WriteString(match)
+		if drop.Duration > 0 {
+			fmt.Fprintf(&sets, "set timer%d { type iface_index; flags timeout; elements = { lo timeout %dms }; }\n", index, drop.Duration.Milliseconds())
+			fmt.Fprintf(&rules, "iif @timer%d ", index)
+		}
 		if drop.Percent < 100 {
 			fmt.Fprintf(&rules, "numgen random mod 100 < %d ", drop.Percent)
 		}
 		rules.WriteString("drop\n")
 	}
-	return rules.String()
+	return formatTable("ip", "input", sets.String(), rules.String())
 }
 
 // formatMatch returns "" if no packet can match.

@@ -101,6 +101,16 @@ func TestDropsAreSilentAndOneWay(t *testing.T) {
 	}
 }
 
+func TestDropsEndAfterTheirDuration(t *testing.T) {
+	setConditions := prepareNetwork(t, "nft")
+	sources, destinations := []netip.Addr{firstIP}, []netip.Addr{secondIP}
+	setConditions(Conditions{Drops: []Drop{{sources, destinations, 100, time.Hour}, {destinations, sources, 100, 100 * time.Millisecond}}})
+	// The first measurement takes 500 ms.
+	if forward, reverse := measureDeliveredPercent(t, firstIP, secondIP), measureDeliveredPercent(t, secondIP, firstIP); forward != 0 || reverse != 100 {
+		t.Errorf("%d%% arrived forward and %d%% in reverse, expected 0%% and 100%%", forward, reverse)
+	}
+}
+
 func TestCapLimitsEachDirection(t *testing.T) {
 	const bytesPerSecond = 500_000
 	setConditions := prepareNetwork(t, "tc")
