@@ -32,6 +32,9 @@ func DecodeTopic(entry service.StateEntry) (service.Topic, error) {
 	decoded := service.Topic{Name: strings.TrimPrefix(entry.Key, TopicPrefix), PartitionCount: int(count), FirstOffset: firstOffset}
 	if decoder.Len() > 0 {
 		decoded.KafkaConfigs = decoder.ReadString()
+		if decoded.KafkaConfigs == "" {
+			decoder.Failf("the Kafka configuration is present but empty")
+		}
 	}
 	if err := decoder.Finish(); err != nil {
 		return service.Topic{}, fmt.Errorf("decode %q: %w", entry.Key, err)

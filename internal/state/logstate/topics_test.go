@@ -71,6 +71,7 @@ func TestGatewayMayCreateButNotChangeATopic(t *testing.T) {
 
 func FuzzDecodeTopic(f *testing.F) {
 	f.Add(EncodeTopic(service.Topic{PartitionCount: 12, FirstOffset: 1 << 40}))
+	f.Add([]byte{1, 0, 0})
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if decoded, err := DecodeTopic(service.StateEntry{Value: value}); err == nil && (decoded.PartitionCount < 1 || string(EncodeTopic(decoded)) != string(value)) {
 			t.Fatalf("%q decodes to %+v", value, decoded)
