@@ -26,6 +26,8 @@ const (
 	seedJobCount = 16
 
 	scenarioFlags = "--rate 1000 --history-size 20MB --duration 40s"
+	// measuringJobCPUs is for jobs that count elections or measure rates. A leader that waits for a CPU is slow, and is rightly replaced.
+	measuringJobCPUs = 2.5
 )
 
 // secureScenarioNames also run with TLS and tokens.
@@ -145,6 +147,9 @@ func (c *catalog) addScenarios() {
 
 func (c *catalog) addRealTimeJob(name, footprint, command string) {
 	job := Job{Name: name, Class: ClassRealTime, Command: command, MemoryGiB: 1.5}
+	if footprint == "large" || strings.HasPrefix(name, "scenario/") {
+		job.MinCPUs = measuringJobCPUs
+	}
 	switch footprint {
 	case "large":
 		job.MemoryGiB = 10

@@ -27,6 +27,8 @@ type Job struct {
 	Build string
 	// MemoryGiB is what the job may need of memory and of the disk.
 	MemoryGiB float64
+	// MinCPUs is the least that a ClassRealTime job reserves, whatever its Cost.
+	MinCPUs float64
 	// Cost is the recorded one, or a default.
 	Cost Cost
 }

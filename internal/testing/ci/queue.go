@@ -49,7 +49,7 @@ func (s *cpuSet) computeReservation(job Job) float64 {
 	case ClassCompute:
 		return min(max(meanCPUs, 1), float64(len(s.cpus)))
 	case ClassRealTime:
-		return min(max(realTimeHeadroom*meanCPUs, minRealTimeCPUs), float64(len(s.cpus)))
+		return min(max(realTimeHeadroom*meanCPUs, minRealTimeCPUs, job.MinCPUs), float64(len(s.cpus)))
 	default:
 		return float64(len(s.cpus))
 	}
