@@ -20,6 +20,7 @@ A recovery without a verified voter already needs the answers of all voters, and
 ## Details
 
 - The CLI draws the ID, so that the voters need not agree on one. A repeat finds the order in the status of any voter that has it, and continues with that ID.
+  Concurrent commands draw different IDs, so each sends its order to the first voter before the others, and that voter decides.
 - A voter stores the order in the file `fork`, restarts within its process, and rewrites the segment headers, the checkpoint and last the state before it opens its store. A crash
   repeats those steps. A repeat also rewrites a header that already has the new ID, because a killed process may not have synced it. The file stays until the lineage is committed.
 - A completed fork is reported only by the processes that took the order. If it were durable, a drill on a clone of a once-forked production would print production's ID, and look done.

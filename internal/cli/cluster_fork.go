@@ -53,16 +53,21 @@ func (f *clusterFork) advance(ctx context.Context, cluster *client.Client) (clus
 	if err != nil {
 		return "", "", err
 	}
-	if f.order == nil {
-		if f.order, err = f.prepareOrder(ctx, cluster, report); err != nil {
-			return "", "", err
-		}
+	order, err := f.selectOrder(ctx, cluster, report)
+	if err != nil {
+		return "", "", err
 	}
+	f.order = order
 	if report.HasQuorum && slices.Equal(listClusterIDs(report), []string{f.order.ClusterID}) {
 		note = fmt.Sprintf("The fork has the events of cluster %s before offset %d. This is its ID:", f.order.ParentID, f.order.EndOffset)
 		return f.order.ClusterID, note, nil
 	}
-	err = sendToVoters(ctx, cluster, listVotersOf(report, f.order.ParentID), service.ClusterCommand{Action: service.ActionFork, Fork: f.order})
+	// A voter accepts one order, so the first decides between concurrent commands, which would otherwise split the voters.
+	voters, forkCommand := listVotersOf(report, f.order.ParentID), service.ClusterCommand{Action: service.ActionFork, Fork: f.order}
+	firstCount := min(len(voters), 1)
+	if err = sendToVoters(ctx, cluster, voters[:firstCount], forkCommand); err == nil {
+		err = sendToVoters(ctx, cluster, voters[firstCount:], forkCommand)
+	}
 	return "", "", cmp.Or(err, newPendingError("the fork %s has no leader yet; repeat this command%s", f.order.ClusterID, formatWarnings(report)))
 }
 
@@ -111,8 +116,8 @@ func newUnforkableError(server voterReport) error {
 		"To fork this very voter, restart it with --await-fork", server.Name, server.Address, server.ClusterID)
 }
 
-// prepareOrder returns the order that some voters have already accepted, or else a new one that all would accept.
-func (f *clusterFork) prepareOrder(ctx context.Context, cluster *client.Client, report clusterReport) (*service.Fork, error) {
+// selectOrder returns the order that some voters have already accepted, or else one that all would accept.
+func (f *clusterFork) selectOrder(ctx context.Context, cluster *client.Client, report clusterReport) (*service.Fork, error) {
 	for _, voter := range report.Voters {
 		if voter.Fork == nil || voter.Fork.Order == nil {
 			continue
@@ -121,6 +126,9 @@ func (f *clusterFork) prepareOrder(ctx context.Context, cluster *client.Client, 
 			return nil, fmt.Errorf("%s has already forked into cluster %s, with the purpose %q; repeat the command with the same flags", voter.Name, order.ClusterID, order.Purpose)
 		}
 		return voter.Fork.Order, nil
+	}
+	if f.order != nil {
+		return f.order, nil
 	}
 	if index := slices.IndexFunc(report.Voters, func(voter voterReport) bool { return voter.Fork == nil }); index >= 0 {
 		return nil, newUnforkableError(report.Voters[index])
