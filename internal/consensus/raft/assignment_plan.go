@@ -99,6 +99,8 @@ func (r *Replica) checkInvitedProcess(slot VoterID, hasReply bool) AssignmentSta
 		return AssignmentOtherAddress
 	case !current.reply.flags.Has(FlagGranted):
 		return AssignmentRefused
+	case current.reply.flags.Has(FlagVerified) && current.reply.incarnation == r.state.Vector[slot]:
+		// The owner itself, under a new name. It copies nothing while it is verified, and gets no batches until the record has that name.
 	case !current.isCopied:
 		return AssignmentCopying
 	}

@@ -23,6 +23,9 @@ type assigner struct {
 	consensus *consensus
 	// invitations has nil for a slot without a request. The consensus mutex guards it and the invitations' mutable fields.
 	invitations [raft.MaxVoters]*invitation
+	// ownRequestAt is when a request first named this leader's slot in ownRequestTerm. The mutex guards both.
+	ownRequestTerm event.Term
+	ownRequestAt   clock.Instant
 }
 
 // invitation is an operator's request that this leader works on.
@@ -165,8 +168,7 @@ func (a *assigner) inviteLocked(now clock.Instant, request service.AssignRequest
 		return service.AssignProgress{}, err
 	}
 	if slot == c.self {
-		c.replica.StartTransfer(now, raft.NoVoter)
-		return service.AssignProgress{State: service.AssignWaiting, Detail: "the voter leads, and transfers leadership first"}, nil
+		return service.AssignProgress{State: service.AssignWaiting, Detail: a.transferLeadershipLocked(now)}, nil
 	}
 	a.endInvitationsLocked(func(i *invitation) bool {
 		return i.request.Slot == request.Slot && (i.request != request || i.term != c.node.Summary.Term)
@@ -190,6 +192,29 @@ func (a *assigner) inviteLocked(now clock.Instant, request service.AssignRequest
 		progress.State, progress.CopiedBatchCount, progress.CommittedBatchCount = service.AssignCopying, plan.LearnerIndex, c.node.Summary.Commit.Index
 	}
 	return progress, nil
+}
+
+// transferLeadershipLocked frees this leader's slot, and returns a description. The successor must have no request of its own.
+// With one for every slot, each leader would otherwise transfer before it has made any assignment.
+func (a *assigner) transferLeadershipLocked(now clock.Instant) string {
+	const transferring = "the voter leads, and transfers leadership first"
+	c := a.consensus
+	if term := c.node.Summary.Term; term != a.ownRequestTerm {
+		a.ownRequestTerm, a.ownRequestAt = term, now
+	}
+	if now.Sub(a.ownRequestAt) < requestCollectionDelay {
+		return transferring
+	}
+	if a.invitations == [raft.MaxVoters]*invitation{} {
+		c.replica.StartTransfer(now, raft.NoVoter)
+		return transferring
+	}
+	for slot := range raft.VoterID(c.voterCount) {
+		if slot != c.self && a.invitations[slot] == nil && c.replica.StartTransfer(now, slot) {
+			return transferring
+		}
+	}
+	return "the voter leads, and first completes the assignment of another slot"
 }
 
 func (a *assigner) checkRequestLocked(request service.AssignRequest, current service.VoterAssignment) error {

@@ -30,6 +30,8 @@ const (
 	assignmentInterval = 25 * time.Millisecond
 	// invitationLifetime ends the request of an operator who has stopped repeating it. It outlasts a failover of that operator's connection.
 	invitationLifetime = 10 * time.Second
+	// requestCollectionDelay lets the commands for other slots, which repeat their requests every 100 ms, reach a leader before it chooses a successor.
+	requestCollectionDelay = 500 * time.Millisecond
 	// gossipJoinDelay lets an empty process learn whether its name belongs to another address.
 	gossipJoinDelay       = time.Second
 	invitationRedialDelay = 100 * time.Millisecond
