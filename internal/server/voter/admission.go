@@ -59,15 +59,29 @@ type peerProcess struct {
 	isMutual bool
 }
 
-// admitProcess is the exchange that precedes the Raft messages of a connection.
-func (m *mesh) admitProcess(conn *transport.Conn, invitedSlot raft.VoterID) (*peerProcess, error) {
+// getOwnAssignment returns what the process states about its slot. It is zero from wire.Version3.
+func (p *peerProcess) getOwnAssignment() service.VoterAssignment {
+	if uint(p.slot) >= uint(len(p.table.slots)) {
+		return service.VoterAssignment{}
+	}
+	return p.table.slots[p.slot]
+}
+
+// isInert reports whether the process states that its slot is at another address, as a former owner or a misplaced directory does.
+func (p *peerProcess) isInert() bool {
+	address := p.getOwnAssignment().Address
+	return address != "" && address != p.Address
+}
+
+// admitProcess is the exchange that precedes the Raft messages of a connection. dialedAddress is empty if the peer has dialed.
+func (m *mesh) admitProcess(conn *transport.Conn, dialedAddress string, invitedSlot raft.VoterID) (*peerProcess, error) {
 	conn.SetReceiveDeadline(time.Now().Add(dialTimeout))
 	defer conn.SetReceiveDeadline(time.Time{})
 	payload, err := exchangeFrames(conn, frameVoterSet, []byte(m.voterSet+" "+m.host.Config.AdvertiseAddress))
 	if err != nil {
 		return nil, err
 	}
-	peer := &peerProcess{Endpoint: service.Endpoint{Name: conn.Peer().Name}, invitedSlot: raft.NoVoter}
+	peer := &peerProcess{Endpoint: service.Endpoint{Name: conn.Peer().Name}, invitedSlot: raft.NoVoter, dialedAddress: dialedAddress}
 	peer.voterSet, peer.Address, _ = strings.Cut(string(payload), " ")
 	if peer.slot = raft.VoterID(slices.Index(m.initialNames, peer.Name)); conn.Version() >= wire.Version4 {
 		if err := m.exchangeProcesses(conn, peer, invitedSlot); err != nil {
@@ -110,12 +124,16 @@ func (m *mesh) exchangeProcesses(conn *transport.Conn, peer *peerProcess, invite
 
 // adoptStatedSlots tells an empty directory what its --voters cannot: the current addresses, and after a rename the order of the slots.
 // It returns errSlotChanged if this voter must restart in another slot.
+//
+// The operator must have named the peer's cluster: by its ID, by an invitation, or by the address of one of its voters.
+// Any cluster that once had a voter at this address still dials it, and would otherwise capture this voter.
 func (m *mesh) adoptStatedSlots(peer *peerProcess) error {
 	c := m.consensus
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	stated, pinned := peer.table.clusterID, m.host.Config.ClusterID
-	isJoinable := !stated.IsZero() && (pinned.IsZero() || stated == pinned) && len(peer.table.slots) == c.voterCount
+	isNamed := stated == pinned || pinned.IsZero() && (peer.invitedSlot != raft.NoVoter || peer.dialedAddress != "" && !peer.isInert())
+	isJoinable := !stated.IsZero() && isNamed && len(peer.table.slots) == c.voterCount
 	if !m.isEmpty || !c.replica.GetClusterID().IsZero() || !isJoinable {
 		return nil
 	}

@@ -92,6 +92,9 @@ func (r *creation) addStatus(status *service.Status) {
 	default:
 		status.Warnings = append(status.Warnings, emptyVoterWarning)
 	}
+	if warning := r.consensus.mesh.describeUnnamedCluster(); warning != "" {
+		status.Warnings = append(status.Warnings, warning)
+	}
 }
 
 // logWait puts the reason in the log of a voter that still has no cluster after creationNoticeDelay.

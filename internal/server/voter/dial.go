@@ -172,9 +172,8 @@ func (m *mesh) dialProcess(ctx context.Context, address string, invitedSlot raft
 	if err != nil {
 		return dialedConn{}, err
 	}
-	peer, err := m.admitProcess(conn, invitedSlot)
+	peer, err := m.admitProcess(conn, address, invitedSlot)
 	if err == nil {
-		peer.dialedAddress = address
 		err = transport.SetSocketOption(conn.SyscallConn(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	}
 	if err != nil {

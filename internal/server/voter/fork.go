@@ -87,8 +87,9 @@ func parseForkIDs(order service.Fork) (parentID, clusterID event.ClusterID, _ er
 	return parentID, clusterID, cmp.Or(parentError, err)
 }
 
-// newForker takes the result of applyStoredFork, or an order that this process has completed.
-func newForker(config member.Config, c *consensus, image raft.DiskImage, order *service.Fork, wasCopied bool) (*forker, error) {
+// newForker takes, as retained.fork, the result of applyStoredFork or an order that this process has completed.
+func newForker(config member.Config, c *consensus, image raft.DiskImage, retained *restartState, wasCopied bool) (*forker, error) {
+	order := retained.fork
 	f := &forker{consensus: c, config: config, order: order, hasLostBatches: image.Freshness == raft.FreshnessLost}
 	// A copy of the directory, or its move, leaves that fork and needs its own.
 	if order != nil && (wasCopied || !slices.Contains(order.Voters, f.getEndpoint()) || order.ClusterID != image.State.ClusterID.String()) {
@@ -97,7 +98,7 @@ func newForker(config member.Config, c *consensus, image raft.DiskImage, order *
 			return nil, err
 		}
 	}
-	f.isHeld = config.AwaitsFork && f.order == nil && image.State.IsEstablished
+	f.isHeld = config.AwaitsFork && f.order == nil && image.State.IsEstablished && !retained.hasServed
 	return f, nil
 }
 
@@ -234,7 +235,7 @@ func (f *forker) addStatus(status *service.Status) {
 		status.State, status.WaitingFor, status.AcceptedAttestation, status.Warnings = service.StateRecovering, []string{}, "", []string{awaitsForkWarning}
 	case order != nil && f.isForkable():
 		status.AcceptedAttestation, status.Warnings = "", []string{fmt.Sprintf(pendingForkWarning, order.ParentID)}
-	case order != nil && f.config.AwaitsFork:
+	case f.config.AwaitsFork && !f.isForkable():
 		status.Warnings = append(status.Warnings, forkedFlagWarning)
 	}
 	if order == nil && !f.isForkable() {

@@ -161,7 +161,7 @@ func (m *mesh) queueMessage(conns []*transport.Conn, conn *transport.Conn, messa
 // serveConn is the handler of transport.ChannelRaft. The dialing side reports errors, and redials.
 func (m *mesh) serveConn(conn *transport.Conn) {
 	c := m.consensus
-	peer, err := m.admitProcess(conn, raft.NoVoter)
+	peer, err := m.admitProcess(conn, "", raft.NoVoter)
 	if err != nil {
 		return
 	}

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -57,11 +58,13 @@ func (m *mesh) isRenamedLocked() bool {
 // isSlotProcessLocked reports whether peer has the address and name of slot, as far as this voter knows them.
 func (m *mesh) isSlotProcessLocked(slot raft.VoterID, peer *peerProcess) bool {
 	address := m.getSlotAddressLocked(slot)
-	if peer.slot != slot || address != peer.Address && (address != "" || !slices.Contains(m.listAddressesLocked(slot), peer.dialedAddress)) {
+	isCandidate := address == "" && !peer.isInert() && slices.Contains(m.listAddressesLocked(slot), peer.dialedAddress)
+	if peer.slot != slot || address != peer.Address && !isCandidate {
 		return false
 	}
-	name := m.getAssignedNameLocked(slot)
-	return name == "" || name == peer.Name
+	// A voter that has missed the renames of all its peers hears of them only from those peers.
+	name, stated := m.getAssignedNameLocked(slot), peer.getOwnAssignment()
+	return name == "" || name == peer.Name || stated.Name == peer.Name && stated.Generation > m.table.slots[slot].Generation
 }
 
 // isReachedLocked reports whether peer is the process at its slot's address. One of wire.Version3 states no nonce, so its name must suffice.
@@ -140,6 +143,20 @@ func (m *mesh) isUnlisted() bool {
 	m.consensus.mutex.Lock()
 	defer m.consensus.mutex.Unlock()
 	return m.findUnlistedErrorLocked() != nil
+}
+
+// describeUnnamedCluster returns "" unless this empty process has met no cluster but one that dials it for a slot.
+func (m *mesh) describeUnnamedCluster() string {
+	m.consensus.mutex.Lock()
+	defer m.consensus.mutex.Unlock()
+	for _, peer := range m.inboundPeers {
+		hasSlot := !peer.table.clusterID.IsZero() && slices.Contains(peer.table.slots.ListEndpoints(), m.getOwnEndpoint())
+		if hasSlot && !peer.isInert() && m.isEmpty && m.isFormingLocked() && m.table.clusterID.IsZero() {
+			return fmt.Sprintf("cluster %s has a voter with this name and address, but none of its voters answers at an address in --voters; "+
+				"if this voter belongs to it, correct --voters, or add --cluster-id with that ID", peer.table.clusterID)
+		}
+	}
+	return ""
 }
 
 // mayBeStaleLocked reports whether a new dial may reach a better process for slot than route has. The kernel of a hung process

@@ -57,22 +57,28 @@ func findPlacement(config member.Config, stated *slotPlacement) (slotPlacement, 
 		entry, _ := machine.Get(assignmentsKey)
 		p.table.merge(parseAssignmentTable(entry, stored.State.ClusterID, len(p.initialNames)))
 	}
-	for slot := range p.table.slots {
-		if address := stored.State.Vector[slot].Address; address != "" && stored.State.IsEstablished {
-			p.storedVoters = append(p.storedVoters, service.Endpoint{Name: p.table.slots[slot].Name, Address: address})
+	var outdatedSlots []raft.VoterID
+	for slot, record := range p.table.slots {
+		incarnation := stored.State.Vector[slot]
+		if incarnation.Address != "" && stored.State.IsEstablished {
+			p.storedVoters = append(p.storedVoters, service.Endpoint{Name: record.Name, Address: incarnation.Address})
+		}
+		if stored.State.IsEstablished && (incarnation.Address == "" || uint32(incarnation.GetGeneration()) > record.Generation) {
+			outdatedSlots = append(outdatedSlots, raft.VoterID(slot))
 		}
 	}
-	return p, p.checkFlags(config)
+	return p, p.checkFlags(config, outdatedSlots)
 }
 
 // checkFlags refuses the directory of another voter. A name that no slot has may be a rename, which then waits for `quorlog voters assign`.
-func (p *slotPlacement) checkFlags(config member.Config) error {
+// The names of outdatedSlots prove nothing, because those slots have been assigned since the checkpoint, if there is one.
+func (p *slotPlacement) checkFlags(config member.Config, outdatedSlots []raft.VoterID) error {
 	names := p.table.slots.ListNames()
 	hasKnownName := slices.ContainsFunc(config.Voters, func(voter service.Endpoint) bool { return p.findSlot(voter.Name) != raft.NoVoter })
 	switch slot := raft.VoterID(p.table.slots.FindSlot(config.Name)); {
-	case slot != p.self && (slot != raft.NoVoter || len(names) == 1):
+	case slot != p.self && (slot != raft.NoVoter && !slices.Contains(outdatedSlots, slot) || len(names) == 1):
 		return fmt.Errorf("data directory %s belongs to voter %q, not to %q; check --name and --data-dir", config.DataDirectory, names[p.self], config.Name)
-	case len(config.Voters) != len(names) || !hasKnownName:
+	case len(config.Voters) != len(names) || !hasKnownName && len(outdatedSlots) == 0:
 		return fmt.Errorf("data directory %s belongs to the voter set %q, and --voters has %d voters with other names; "+
 			"check --voters and --data-dir. The voter count changes only through `quorlog restore`", config.DataDirectory, names, len(config.Voters))
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/server/member"
 )
 
@@ -32,9 +33,18 @@ func TestFlagsMayRenameAVoterButNotTakeAnotherSlot(t *testing.T) {
 		{"p", "p q r", "belongs to the voter set"},
 	} {
 		p := newRenamedPlacement(strings.Fields(test.voters)...)
-		err := p.checkFlags(member.Config{Name: test.name, Voters: p.seeds})
+		err := p.checkFlags(member.Config{Name: test.name, Voters: p.seeds}, nil)
 		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("--name %s with the voters %q gives %v, expected %q", test.name, test.voters, err, test.expectedError)
+		}
+	}
+}
+
+func TestOutdatedNamesRefuseNoFlags(t *testing.T) {
+	for name, voters := range map[string]string{"c": "x c y", "p": "p q r"} {
+		p := newRenamedPlacement(strings.Fields(voters)...)
+		if err := p.checkFlags(member.Config{Name: name, Voters: p.seeds}, []raft.VoterID{2}); err != nil {
+			t.Errorf("--name %s with the voters %q gives %v, expected no error", name, voters, err)
 		}
 	}
 }

@@ -54,6 +54,8 @@ type restartState struct {
 	statedPlacement *slotPlacement
 	// fork is the last one that this process has applied, or nil.
 	fork *service.Fork
+	// hasServed is true once --await-fork has not held this process. An empty voter that joins a fork may restart to install a checkpoint.
+	hasServed bool
 }
 
 func runUntilRestart(ctx context.Context, config member.Config, retained *restartState) error {
@@ -87,7 +89,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 		config.Logger.Warn("cannot remove the backup's manifest, so `quorlog verify` will report this directory as damaged", "error", err)
 	}
 	c = newConsensus(host, placement, directory.id, image, retained.isAttested)
-	if c.forker, err = newForker(host.Config, c, image, retained.fork, directory.wasCopied); err == nil {
+	if c.forker, err = newForker(host.Config, c, image, retained, directory.wasCopied); err == nil {
 		err = c.assemble(host, store, image)
 	}
 	if err != nil {
@@ -115,6 +117,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	if c.forker.isHeld {
 		return c.forker.serveWhileHeld(serving, &statusReporter{host: host, consensus: c, storage: storage, directory: directory})
 	}
+	retained.hasServed = true
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
 	for _, run := range []func(context.Context){
 		c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings,
