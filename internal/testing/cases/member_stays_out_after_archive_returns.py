@@ -15,15 +15,6 @@ from harness import (IS_CONTROL, Cluster, are_ready, create_archive_flags, drop_
 HAS_BLOCKED_LINKS = bool(os.environ.get("BLOCKED_LINKS"))
 
 
-def move_voter(cluster, index):
-    original = cluster.voters[index]
-    stop_members([original], signal.SIGTERM)
-    moved = cluster.voters[index] = cluster.create_replacement(original)
-    moved.data_directory, moved.runtime_directory = original.data_directory, original.runtime_directory
-    moved.start_process()
-    wait_until(lambda: are_ready(cluster.voters), "the moved voter to be ready")
-
-
 def check_gateway_rejoins():
     cluster = Cluster(voter_flags=[*create_archive_flags(), "--local-window", "1MiB", "--tail-size", "1MiB"])
     gateway = cluster.add_member("gateway")
@@ -34,7 +25,8 @@ def check_gateway_rejoins():
         require(cluster.voters[0].try_append(10, f"large-{index}", os.urandom(200_000)), "an append failed")
     wait_until(lambda: all(voter.get_status().get("archive", {}).get("local_start_offset", 0) > 20 for voter in cluster.voters), "the removal of old segments")
     if not HAS_BLOCKED_LINKS:
-        move_voter(cluster, 2)
+        cluster.move_voter(cluster.voters[2])
+        wait_until(lambda: are_ready(cluster.voters), "the moved voter to be ready")
         stop_members(cluster.voters[3:], signal.SIGTERM)
     time.sleep(8)  # The gateway gives up its connections.
     leader = cluster.find_leader()
