@@ -38,6 +38,8 @@ type Plan struct {
 	TailBytes int64
 	// IndexBytes bounds a voter's request ID index, which is outside the Go heap.
 	IndexBytes int64
+	// DigestBytes bounds a leader's digests of recent appends, which are outside the Go heap too.
+	DigestBytes int64
 	// BacklogBytes bounds the batches that wait for a voter's disk.
 	BacklogBytes int64
 	// PendingBytes bounds the appends that await the leader's answer, and again those that the leader has not answered.
@@ -73,11 +75,12 @@ const (
 )
 
 // A voter's pending share holds peak load through a pause of 900 ms from a limit of 1 GiB up.
-var sharesByRole = map[service.Role]struct{ tail, index, backlog, pending, client, coldBatches, kafkaReadAhead share }{
+var sharesByRole = map[service.Role]struct{ tail, index, digests, backlog, pending, client, coldBatches, kafkaReadAhead share }{
 	service.RoleVoter: {
 		// A killed voter looks paused until its memory is freed, so a larger tail slows failover.
 		tail:        share{32, minTailBytes, 64 * mib},
 		index:       share{4, 8 * mib, dedup.DefaultMemoryBytes},
+		digests:     share{64, mib, dedup.DefaultDigestBytes},
 		backlog:     share{10, minBacklogBytes, raft.DefaultLimits.BacklogBytes},
 		pending:     share{12, minQueueBytes, forward.DefaultMaxPendingBytes},
 		client:      share{14, minClientBytes, budget.DefaultClientBytes},
@@ -115,6 +118,7 @@ func ComputePlan(inputs Inputs) Plan {
 	plan := Plan{
 		LimitBytes:          limitBytes,
 		TailBytes:           cmp.Or(inputs.TailBytes, shares.tail.computeBytes(limitBytes)),
+		DigestBytes:         shares.digests.computeBytes(limitBytes),
 		BacklogBytes:        shares.backlog.computeBytes(limitBytes),
 		PendingBytes:        shares.pending.computeBytes(limitBytes),
 		ClientBytes:         shares.client.computeBytes(limitBytes),
@@ -126,7 +130,7 @@ func ComputePlan(inputs Inputs) Plan {
 		plan.IndexBytes = cmp.Or(inputs.IndexBytes, shares.index.computeBytes(limitBytes))
 	}
 	// An index fills its memory over months. A large explicit size must not make the collector run constantly before then.
-	plan.HeapBytes = max(limitBytes-max(limitBytes/kernelShareDivisor, minKernelBytes)-plan.IndexBytes, limitBytes/2)
+	plan.HeapBytes = max(limitBytes-max(limitBytes/kernelShareDivisor, minKernelBytes)-plan.IndexBytes-plan.DigestBytes, limitBytes/2)
 	if inputs.Role == service.RoleVoter {
 		plan.BallastBytes = min(plan.HeapBytes/ballastShareDivisor, maxBallastBytes)
 	}

@@ -15,8 +15,8 @@ const gib = 1024 * mib
 func TestLargeMachineGetsTheFullSizes(t *testing.T) {
 	for role, expected := range map[service.Role]Plan{
 		service.RoleVoter: {
-			TailBytes: 64 * mib, IndexBytes: gib, BacklogBytes: 384 * mib, ColdBatchBytes: 32 * mib,
-			HeapBytes: 2560 * mib, BallastBytes: 384 * mib,
+			TailBytes: 64 * mib, IndexBytes: gib, DigestBytes: 64 * mib, BacklogBytes: 384 * mib, ColdBatchBytes: 32 * mib,
+			HeapBytes: 2496 * mib, BallastBytes: 384 * mib,
 		},
 		service.RoleFollower: {TailBytes: 256 * mib, ColdBatchBytes: 32 * mib, KafkaReadAheadBytes: 160 * mib, HeapBytes: 3584 * mib},
 		service.RoleGateway:  {TailBytes: 4 * mib, ColdBatchBytes: 2 * mib, KafkaReadAheadBytes: 160 * mib, HeapBytes: 3584 * mib},
@@ -41,7 +41,7 @@ func TestFullQueuesAndCachesFitTheLimit(t *testing.T) {
 			if role == service.RoleFollower {
 				liveBytes += 20 * mib // The tables and buffers of the key index do not depend on the limit.
 			}
-			if liveBytes > plan.HeapBytes || plan.HeapBytes+plan.IndexBytes >= limitBytes {
+			if liveBytes > plan.HeapBytes || plan.HeapBytes+plan.IndexBytes+plan.DigestBytes >= limitBytes {
 				t.Fatalf("a %s can have %d live bytes, which do not fit its plan %+v", role, liveBytes, plan)
 			}
 		}

@@ -197,7 +197,7 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 	c.wallClocks = newWallClocks(c.getName, c.voterCount, c.self, config.ReadWallClock)
 	hasFewThreads := budget.GetThreadLimit() < ampleThreadCount
 	c.pipeline, err = sequencing.New(sequencing.Config{
-		MaxPendingBytes: int(config.Memory.PendingBytes), HasFewThreads: hasFewThreads,
+		MaxPendingBytes: int(config.Memory.PendingBytes), DigestBytes: config.Memory.DigestBytes, HasFewThreads: hasFewThreads,
 		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,

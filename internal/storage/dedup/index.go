@@ -52,6 +52,8 @@ type Config struct {
 	// directories take an eighth more, and each run's bounds one page.
 	// Zero selects DefaultMemoryBytes.
 	MemoryBytes int64
+	// DigestBytes bounds the digests of RecordCommitted, which are outside the Go heap.
+	DigestBytes int64
 	// MaxTableEntries bounds one memory table. Zero derives it from MemoryBytes.
 	MaxTableEntries int
 }
@@ -90,6 +92,7 @@ type Index struct {
 	isLogPositionFlushDue atomic.Bool
 	isLoadingFilters      atomic.Bool
 
+	recentDigests    *recentDigests
 	batchDirectories directoryCache
 	lookupFiles      filePool
 	maintenance      maintenanceState
@@ -115,6 +118,7 @@ func Open(config Config) (*Index, error) {
 		maxTableEntries:   cmp.Or(config.MaxTableEntries, getTableCapacity(min(tableBudgetBytes/4, maxTableBytes))),
 		tableBudgetBytes:  tableBudgetBytes,
 		filterBudgetBytes: memoryBytes - tableBudgetBytes,
+		recentDigests:     newRecentDigests(config.DigestBytes),
 		batchDirectories:  directoryCache{maxBytes: int(memoryBytes / directoryCacheShare)},
 		maintenance:       maintenanceState{isCleanupDue: true},
 	}
@@ -156,7 +160,10 @@ func (x *Index) IsLoadingFilters() bool { return x.isLoadingFilters.Load() }
 
 // Close releases memory and files without flushing. It must not run during Maintain.
 // Lookups may still run, and prove nothing afterwards.
-func (x *Index) Close() { x.discardContents(fs.ErrClosed) }
+func (x *Index) Close() {
+	x.discardContents(fs.ErrClosed)
+	x.recentDigests.free()
+}
 
 // LogPosition returns the last inserted batch, or the zero LogPosition while the index is damaged. After Open
 // it may be ahead of the local log.

@@ -112,6 +112,9 @@ func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) 
 	found := x.collectCandidates(requestID, hash)
 	for offsets, unreadRuns := found.tableOffsets, found.runs; ; unreadRuns = unreadRuns[1:] {
 		for _, offset := range offsets {
+			if original, isConfirmed := x.recentDigests.confirmHit(requestID, offset); isConfirmed {
+				return Result{IsFound: true, Original: original}, nil
+			}
 			stored, exists, err := x.batchDirectories.findEntry(offset, readBatch)
 			if err != nil {
 				return Result{}, err

@@ -15,6 +15,10 @@ const (
 	// seconds, on small pages. On a virtual machine the first touch of a huge page can occupy a CPU
 	// for 30 ms. See journal/huge-page-faults.md.
 	minHugePageBytes = 2 * maxTableBytes
+	// DefaultDigestBytes holds the digests of 8.4 million events, or two minutes of peak load.
+	DefaultDigestBytes = 128 << 20
+	// digestSlotsPerChunk take 4 MiB, which stays on small pages.
+	digestSlotsPerChunk = 256 << 10
 	// directoryCacheShare is the inverse of the part of Config.MemoryBytes that the cache adds.
 	directoryCacheShare = 8
 	// boundBudgetShare is the inverse of the part of the filters' budget that the bounds of runs may take.

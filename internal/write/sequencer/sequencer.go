@@ -33,6 +33,8 @@ type Request struct {
 type Sequencer struct {
 	// GetIndexedSequenceEnd, unless nil, is dedup.Index.GetKafkaSequenceEnd.
 	GetIndexedSequenceEnd func(producerKey uint64) int64
+	// RecordCommitted, unless nil, is dedup.Index.RecordCommitted.
+	RecordCommitted func(requestID string, original dedup.Original)
 
 	limits         Limits
 	admission      Admission
@@ -196,6 +198,9 @@ func (s *Sequencer) Commit(logPosition event.LogPosition) {
 		}
 		for _, state := range states {
 			s.ids.markCommitted(state)
+			if s.RecordCommitted != nil {
+				s.RecordCommitted(state.requestID, state.original)
+			}
 			s.routeAttempts(&state.waiters)
 			s.ids.release(state)
 		}

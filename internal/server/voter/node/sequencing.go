@@ -62,8 +62,9 @@ func (i *Inputs) Reset() {
 
 // Sequencing runs one sequencer for each term in which the voter serves as the leader.
 type Sequencing struct {
-	// GetIndexedSequenceEnd is passed to each sequencer.
+	// GetIndexedSequenceEnd and RecordCommitted are passed to each sequencer.
 	GetIndexedSequenceEnd func(producerKey uint64) int64
+	RecordCommitted       func(requestID string, original dedup.Original)
 
 	driver SequencingDriver
 	limits sequencer.Limits
@@ -119,7 +120,7 @@ func (s *Sequencing) applyControl(control Control) {
 	case ControlLead:
 		s.endTerm()
 		s.current, s.logTime = sequencer.New(s.limits, control.LogPosition), control.LogPosition.Timestamp
-		s.current.GetIndexedSequenceEnd = s.GetIndexedSequenceEnd
+		s.current.GetIndexedSequenceEnd, s.current.RecordCommitted = s.GetIndexedSequenceEnd, s.RecordCommitted
 		s.driver.StartTerm(control.LogPosition)
 	case ControlCommit:
 		if s.current != nil {

@@ -49,6 +49,8 @@ type Config struct {
 	IndexDirectory string
 	// IndexMemoryBytes bounds the index's memory. Zero selects dedup.DefaultMemoryBytes.
 	IndexMemoryBytes int64
+	// DigestBytes is as in dedup.Config.
+	DigestBytes int64
 	// MaxPendingBytes is as in sequencer.Limits. Zero selects the default.
 	MaxPendingBytes int
 	// HasFewThreads selects fewer and larger batches. Each costs four writes, a sync and the compressor's tables.
@@ -105,7 +107,9 @@ type Pipeline struct {
 
 // New opens the index. Run closes it.
 func New(config Config) (*Pipeline, error) {
-	indexConfig := dedup.Config{FS: config.FS, Directory: config.IndexDirectory, Hash: dedup.SipHash, MemoryBytes: config.IndexMemoryBytes}
+	indexConfig := dedup.Config{
+		FS: config.FS, Directory: config.IndexDirectory, Hash: dedup.SipHash, MemoryBytes: config.IndexMemoryBytes, DigestBytes: config.DigestBytes,
+	}
 	if err := binary.Read(rand.Reader, binary.LittleEndian, &indexConfig.Key); err != nil {
 		return nil, fmt.Errorf("generate the request ID index's key: %w", err)
 	}
