@@ -3,6 +3,7 @@ package event
 import (
 	"math"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -44,6 +45,9 @@ type Append struct {
 	// ConnectionID identifies the client's connection within the member that received the append, or is 0.
 	// It only shares admission among clients, and is neither stored nor encoded.
 	ConnectionID uint32
+	// Timeout is the whole time that another member gave the leader, or 0. Part of it may have passed before the append arrived.
+	// It is neither stored nor encoded.
+	Timeout time.Duration
 	// IsCallerGone, unless nil, reports whether the client has closed its connection. It must not block, and is neither stored nor encoded.
 	IsCallerGone func() bool
 }

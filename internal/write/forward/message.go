@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -78,8 +79,10 @@ type TransmissionID struct {
 type Request struct {
 	ID TransmissionID
 	Operation
-	// Timeout is the time that the receiver has to answer, counted from the arrival.
+	// Timeout is the time that the receiver has to answer, counted from SendTime, or from the arrival if that is 0.
 	Timeout time.Duration
+	// SendTime is on the receiver's clock. The driver sets it.
+	SendTime clock.Instant
 	// IsIndirect asks the receiver to pass the operation to Forwarder.SubmitForPeer.
 	IsIndirect bool
 }

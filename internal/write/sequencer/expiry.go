@@ -8,9 +8,9 @@ import (
 
 // getOrderDeadline reserves the end of an attempt's time for the commit, or for the refusal to
 // reach the producer. Without the margin, a long queue would order only appends that are about
-// to time out, and goodput would fall to zero.
-func getOrderDeadline(now, deadline clock.Instant) clock.Instant {
-	return deadline.Add(-min(deadline.Sub(now)/4, maxOrderMargin))
+// to time out, and goodput would fall to zero. A wait before Submit does not shorten the margin.
+func (r *Request) getOrderDeadline(now clock.Instant) clock.Instant {
+	return r.Deadline.Add(-min(max(r.Deadline.Sub(now), r.Append.Timeout)/4, maxOrderMargin))
 }
 
 func (a *attempt) getExpiry() clock.Instant {

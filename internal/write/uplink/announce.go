@@ -177,6 +177,9 @@ func (s *Server) sendLatest(conn *transport.Conn) {
 	} else {
 		latest.voterAddresses = ""
 	}
+	if conn.Version() >= wire.Version4 {
+		queueMessage(conn, kindClock, encodeInstant, clock.Now())
+	}
 	queueMessage(conn, kindAnnouncement, encodeAnnouncement, latest)
 	conn.FlushAsync()
 }

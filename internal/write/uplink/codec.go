@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -24,11 +25,12 @@ import (
 //	                echo          the probe's time u64
 //	                ping          (empty; answered by an announcement)
 //	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
-//	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
+//	                request       attempt u64 | copy u32 | timeout ns uvarint | route u8 | optional send time u64 | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit log position |
 //	                              busy bool | leader silent bool | commit stalled bool |
 //	                              feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool |
 //	                              from wire version 3, and only from a verified voter: incarnation nonce u64
+//	                clock         time u64 (before each announcement, from wire version 4; see voterClock)
 //	                probe         time u64 | round trip ns uvarint | peers' round trip ns uvarint | slow bool
 //	                log position reply     the voter's log position at the requested index
 //	                log position unreadable the requested log position, whose batch the voter cannot read (from wire version 3)
@@ -55,6 +57,15 @@ const (
 	kindEcho
 	kindLogPositionUnreadable
 	kindLogPositionRetry
+	kindClock
+)
+
+// The values of a request's route field.
+const (
+	routeDirect = iota
+	routeIndirect
+	// routeDirectWithSendTime is sent only after a clock frame.
+	routeDirectWithSendTime
 )
 
 // operationHasWriter is a flag on forward.KindAppend. Writer bytes then precede the argument.
@@ -164,7 +175,15 @@ func decodeOrigin(decoder *wire.Decoder) (origin forward.Origin) {
 func encodeRequest(encoder *wire.Encoder, request forward.Request) {
 	encodeTransmissionID(encoder, request.ID)
 	encoder.PutUvarint(uint64(request.Timeout))
-	encoder.PutBool(request.IsIndirect)
+	switch {
+	case request.IsIndirect:
+		encoder.PutUint8(routeIndirect)
+	case request.SendTime == 0:
+		encoder.PutUint8(routeDirect)
+	default:
+		encoder.PutUint8(routeDirectWithSendTime)
+		encodeInstant(encoder, request.SendTime)
+	}
 	if writer := request.Append.Writer; writer == "" {
 		encoder.PutUint8(uint8(request.Kind))
 	} else {
@@ -190,7 +209,17 @@ func decodeRequest(payload []byte) (request forward.Request, err error) {
 	decoder := wire.NewDecoder(payload)
 	request.ID = decodeTransmissionID(decoder)
 	request.Timeout = time.Duration(min(decoder.ReadUvarint(), uint64(maxTimeout)))
-	request.IsIndirect = decoder.ReadBool()
+	switch route := decoder.ReadUint8(); route {
+	case routeDirect:
+	case routeIndirect:
+		request.IsIndirect = true
+	case routeDirectWithSendTime:
+		if request.SendTime = clock.Instant(decoder.ReadUint64()); request.SendTime == 0 {
+			decoder.Failf("the send time is 0, expected it to be omitted")
+		}
+	default:
+		decoder.Failf("unknown route %d", route)
+	}
 	operation, writer := decodeOperation(decoder)
 	switch request.Kind = operation; request.Kind {
 	case forward.KindAppend:

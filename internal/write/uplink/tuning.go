@@ -62,6 +62,8 @@ const (
 	burstInterval = 100 * time.Microsecond
 	// maxTimeout caps a request's timeout, which keeps deadline arithmetic from overflowing.
 	maxTimeout = 24 * time.Hour
+	// voterClockWindow is how long a voter's fastest statement of its clock counts at least. Clocks drift by milliseconds in that time.
+	voterClockWindow = 10 * time.Second
 	// maxPacedBytes fills the largest packet, so waiting for more requests would save none.
 	maxPacedBytes = 56 << 10
 	// maxConcurrentQueries bounds the goroutines that one connection occupies.

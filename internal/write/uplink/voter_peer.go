@@ -41,6 +41,7 @@ type voterPeer struct {
 	// conn is not nil while the forwarder regards the voter as connected.
 	conn      *transport.Conn
 	admission voterAdmission
+	clock     voterClock
 	// disconnect ends the current dial or connection. It never blocks.
 	disconnect context.CancelCauseFunc
 }
@@ -157,6 +158,7 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 	defer context.AfterFunc(ctx, conn.Abort)()
 	c.applyInput(func(now clock.Instant) {
 		peer.conn, peer.admission = conn, voterAdmission{}
+		peer.clock = voterClock{}
 		select {
 		case <-peer.redialNow: // A leftover signal would skip the delay after this connection.
 		default:

@@ -32,6 +32,15 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string, processNonce 
 			if replies = append(replies, reply); !conn.HasBufferedFrame() || len(replies) == maxReplyGroupCount {
 				c.applyInput(deliverReplies)
 			}
+		case kindClock:
+			stated, err := decodeInstant(frame.Payload)
+			if err != nil {
+				return err
+			}
+			c.applyInput(func(now clock.Instant) {
+				c.peers[voter].clock.observeStatement(now, stated)
+				deliverReplies(now)
+			})
 		case kindAnnouncement:
 			received, err := c.verifyAnnouncement(frame.Payload)
 			if err != nil {
