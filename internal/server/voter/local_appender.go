@@ -10,10 +10,16 @@ import (
 	"github.com/quorlog/quorlog/internal/server/voter/node"
 )
 
+// localPipeline is the part of sequencing.Pipeline that a localAppender uses.
+type localPipeline interface {
+	chain.Appender
+	ApplyBackpressure()
+}
+
 // localAppender serves the appends of a voter's own clients. While the voter leads, they cross no
 // further connection. Otherwise, or if leadership changes meanwhile, the uplink takes them.
 type localAppender struct {
-	pipeline chain.Appender
+	pipeline localPipeline
 	uplink   interface {
 		AppendAfterLocalCopy(request event.Append, position chain.Position, deadline time.Time, localErr error, callback service.AppendCallback)
 	}
@@ -30,6 +36,7 @@ func (a *localAppender) Append(request event.Append, deadline time.Time, callbac
 
 // AppendInChain implements chain.Appender.
 func (a *localAppender) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	a.pipeline.ApplyBackpressure()
 	a.pipeline.AppendInChain(request, a.updatePosition(position), deadline, func(receipt event.Receipt, localErr error) {
 		if !node.NeedsUplink(localErr) {
 			a.recordOutcome(position, localErr)

@@ -57,3 +57,5 @@ func TestLocalAppenderTellsEachNewLeaderWhereAChainContinues(t *testing.T) {
 		t.Errorf("the pipeline got %+v and the uplink %+v, expected each to state its predecessors as settled", pipeline.positions, uplink.positions)
 	}
 }
+
+func (*fakeAppender) ApplyBackpressure() {}

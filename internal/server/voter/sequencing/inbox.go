@@ -3,7 +3,6 @@ package sequencing
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
@@ -43,15 +42,6 @@ func (b *inbox) checkAdmission(position chain.Position) error {
 		b.addRefusedPosition(position)
 	}
 	return sequencer.ErrQueueFull
-}
-
-// applyBackpressure delays its caller while the sequencing goroutine is behind, so that a backlog stays in the
-// sockets. Reading it would take the CPUs from that goroutine and grow the heap, which halves the goodput.
-// Appends that wait for a commit are not in the inbox, and cause no delay.
-func (b *inbox) applyBackpressure() {
-	if b.requests.byteCount.Load() >= backpressureBytes {
-		time.Sleep(backpressureDelay)
-	}
 }
 
 func (b *inbox) addRequest(request *sequencer.Request) error {

@@ -14,10 +14,11 @@ import (
 
 const backlogAppendBytes = backpressureBytes / 8
 
-// measureAppendCall returns how long Append blocks its caller.
+// measureAppendCall returns how long an append of the voter's own client blocks its caller.
 func measureAppendCall(pipeline *Pipeline, index int) time.Duration {
 	request := event.Append{RequestID: fmt.Sprint("backlog-", index), EventCount: 1, Payload: make([]byte, backlogAppendBytes)}
 	startTime := time.Now()
+	pipeline.ApplyBackpressure()
 	pipeline.Append(request, startTime.Add(time.Minute), func(event.Receipt, error) {})
 	return time.Since(startTime)
 }

@@ -158,7 +158,7 @@ func (p *Pipeline) Run(ctx context.Context) error {
 }
 
 // Append implements service.Appender. It fails with problem.NotLeader when the voter does not
-// lead and has not ordered this copy. It may delay its caller by backpressureDelay.
+// lead and has not ordered this copy.
 func (p *Pipeline) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
 	p.AppendInChain(request, chain.Position{}, deadline, callback)
 }
@@ -176,7 +176,6 @@ func (p *Pipeline) AppendInChain(request event.Append, position chain.Position, 
 		callback(event.Receipt{}, err)
 		return
 	}
-	p.inbox.applyBackpressure()
 	err = p.inbox.addRequest(&sequencer.Request{
 		Append:        request,
 		ContentDigest: dedup.ComputeDigest(request.Payload),
@@ -187,6 +186,17 @@ func (p *Pipeline) AppendInChain(request event.Append, position chain.Position, 
 	})
 	if err != nil {
 		callback(event.Receipt{}, err)
+	}
+}
+
+// ApplyBackpressure delays its caller while the sequencing goroutine is behind, so that a backlog of the voter's own clients
+// stays in their sockets. Reading it would take the CPUs from that goroutine and grow the heap, which halves the goodput.
+// Appends that wait for a commit are not in the inbox, and cause no delay.
+//
+// Other members have windows, and must not be delayed: a relay would get the rate of one gateway, and no mark would report the wait.
+func (p *Pipeline) ApplyBackpressure() {
+	if p.inbox.requests.byteCount.Load() >= backpressureBytes {
+		time.Sleep(backpressureDelay)
 	}
 }
 
