@@ -216,7 +216,7 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	if len(work.flushes) > 0 {
 		work.isBurst, c.lastSendAt = now.Sub(c.lastSendAt) < burstInterval, now
 	}
-	work.results = append(work.results, effects.Results...)
+	work.results, work.isMarked = append(work.results, effects.Results...), c.forwarder.IsLeaderMarking(now)
 	// The forwarder reuses these slices, which would keep payloads and callbacks reachable.
 	clear(effects.Sends)
 	clear(effects.RelaySends)

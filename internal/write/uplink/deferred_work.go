@@ -13,6 +13,8 @@ type deferredWork struct {
 	flushes []*transport.Conn
 	isBurst bool
 	results []forward.Result[completion]
+	// isMarked passes the leader's marks on with the results for other members.
+	isMarked bool
 }
 
 var deferredWorkPool = sync.Pool{New: func() any { return new(deferredWork) }}
@@ -26,10 +28,11 @@ func (w *deferredWork) addFlush(conn *transport.Conn) {
 func (w *deferredWork) flushAndComplete() {
 	w.flushAll()
 	for i := range w.results {
-		w.results[i].Token.complete(w.results[i].Outcome)
 		if peer, isForPeer := w.results[i].Token.(*peerCompletion); isForPeer {
+			peer.isMarked = w.isMarked
 			w.addFlush(peer.conn)
 		}
+		w.results[i].Token.complete(w.results[i].Outcome)
 	}
 	w.flushAll()
 	clear(w.results)

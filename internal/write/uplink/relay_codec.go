@@ -13,7 +13,7 @@ import (
 //	                request  as on transport.ChannelUplink, and only with forward.KindAppend
 //	from the relay  pong     the ping's time u64 | has route bool |
 //	                         if the relay has a leader: leader hash u64
-//	                reply    as on transport.ChannelUplink
+//	                reply    as on transport.ChannelUplink; from wire version 4, a marked reply while the leader marks the relay's
 const (
 	kindRelayPing transport.Kind = iota + 32
 	kindPong

@@ -137,8 +137,8 @@ func (c *Client) runRelayConnection(ctx context.Context, target service.Endpoint
 
 func (c *Client) handleRelayFrame(frame transport.Frame) error {
 	switch frame.Kind {
-	case kindReply:
-		reply, err := decodeReply(frame.Payload)
+	case kindReply, kindMarkedReply:
+		reply, err := decodeReplyFrame(frame)
 		if err == nil {
 			c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveRelayReply(now, reply) })
 		}

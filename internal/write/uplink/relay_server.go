@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
@@ -58,13 +59,18 @@ func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame)
 // peerCompletion queues the reply to another member's request. deferredWork flushes conn once for
 // all results of one input.
 type peerCompletion struct {
-	conn *transport.Conn
-	id   forward.TransmissionID
+	conn     *transport.Conn
+	id       forward.TransmissionID
+	isMarked bool
 }
 
 func (p *peerCompletion) complete(outcome forward.Outcome) {
 	if outcome.Problem != nil {
 		p.conn.CopyNextFrames()
 	}
-	queueMessage(p.conn, kindReply, encodeReply, forward.Reply{ID: p.id, Outcome: outcome})
+	kind := kindReply
+	if p.isMarked && p.conn.Version() >= wire.Version4 {
+		kind = kindMarkedReply
+	}
+	queueMessage(p.conn, kind, encodeReply, forward.Reply{ID: p.id, Outcome: outcome})
 }
