@@ -189,9 +189,10 @@ func (v *voter) serveRequest(request forward.Request, reply func(forward.Outcome
 	case forward.KindState:
 		v.serveStateWrite(request, reply)
 	default:
+		request.Append.Timeout = request.Timeout
 		in.queued.Requests = append(in.queued.Requests, &sequencer.Request{
 			Append: request.Append, ContentDigest: dedup.ComputeDigest(request.Append.Payload),
-			Deadline: v.getTime().Add(request.Timeout), AbsentBefore: in.index.Probe(request.Append.RequestID),
+			Deadline: request.GetDeadline(v.getTime()), AbsentBefore: in.index.Probe(request.Append.RequestID),
 			Callback: func(receipt event.Receipt, err error) {
 				reply(forward.Outcome{Receipt: receipt, Problem: convertError(err)})
 			},

@@ -134,7 +134,11 @@ func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 		c.network.sendOnce(route{u.host, target.host, channelUplink}, 0, func() { u.receiveAnnouncement(target) })
 	}
 	for _, send := range effects.Sends {
-		transmit := func() { u.sendRequest(u.getVoter(send.Voter), send.Request) }
+		target := u.getVoter(send.Voter)
+		if !send.Request.IsIndirect {
+			send.Request.SendTime = target.getTime()
+		}
+		transmit := func() { u.sendRequest(target, send.Request) }
 		if c.interceptRequest == nil || !c.interceptRequest(transmit) {
 			transmit()
 		}

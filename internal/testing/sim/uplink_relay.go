@@ -70,9 +70,8 @@ func (u *uplink) performRelayEffects(effects *forward.Effects[outcomeCallback]) 
 		network.sendOnce(route{u.host, relay.host, channelUplink}, request.Append.Size(), func() {
 			relay.applyUplinkInput(func(now clock.Instant) {
 				relay.forwarder.SubmitForGateway(now, u.name, request, func(outcome forward.Outcome) {
-					answer(func(now clock.Instant) {
-						u.forwarder.ReceiveRelayReply(now, forward.Reply{ID: request.ID, Outcome: outcome})
-					})
+					reply := forward.Reply{ID: request.ID, Outcome: outcome, IsMarked: relay.forwarder.IsLeaderMarking(relay.getTime())}
+					answer(func(now clock.Instant) { u.forwarder.ReceiveRelayReply(now, reply) })
 				})
 			})
 		})

@@ -87,6 +87,14 @@ type Request struct {
 	IsIndirect bool
 }
 
+// GetDeadline returns the end of Timeout, on the clock of a receiver that read the request at arrivedAt.
+func (r *Request) GetDeadline(arrivedAt clock.Instant) clock.Instant {
+	if r.SendTime <= 0 {
+		return arrivedAt.Add(r.Timeout)
+	}
+	return min(r.SendTime, arrivedAt).Add(r.Timeout)
+}
+
 // Reply answers the Request with the same ID.
 type Reply struct {
 	ID TransmissionID

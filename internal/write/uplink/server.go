@@ -172,7 +172,7 @@ func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *er
 		arrivedAt := clock.FromTime(arrivalTime)
 		tagger := s.receiptKeys.prepareTagger(&request.Operation)
 		s.marker.ObserveArrival()
-		deadline := arrivalTime.Add(request.Timeout - getRequestAge(request.SendTime, arrivedAt))
+		deadline := arrivalTime.Add(request.GetDeadline(arrivedAt).Sub(arrivedAt))
 		request.Append.Timeout = request.Timeout
 		s.config.Leader.AppendInChain(request.Append, request.ChainPosition, deadline, func(receipt event.Receipt, err error) {
 			outcome := tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})

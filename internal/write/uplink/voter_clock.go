@@ -29,11 +29,3 @@ func (c *voterClock) convertTime(now clock.Instant) clock.Instant {
 	}
 	return now.Add(-c.lag)
 }
-
-// getRequestAge returns the part of a request's timeout that has passed at its arrival.
-func getRequestAge(sendTime, arrivedAt clock.Instant) time.Duration {
-	if sendTime <= 0 {
-		return 0
-	}
-	return max(0, arrivedAt.Sub(sendTime))
-}
