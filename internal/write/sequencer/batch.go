@@ -21,7 +21,7 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 	draft := &event.UnencodedBatch{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, Appends: s.batchAppends}
 	s.batchAppends = nil
 	s.lastIndex++
-	s.window.add(states, batchBytes)
+	s.window.add(states, batchBytes, now)
 	return draft
 }
 

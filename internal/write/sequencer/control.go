@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -49,7 +50,7 @@ func (s *Sequencer) NextControlBatch(queue *ControlQueue, timestamp event.Timest
 	}
 	draft := &event.UnencodedBatch{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, FeatureLevel: queue.featureLevel, ControlRecords: queue.records}
 	s.lastIndex++
-	s.window.add(nil, queue.byteCount)
+	s.window.add(nil, queue.byteCount, clock.Never)
 	*queue = ControlQueue{lastTerm: s.term, lastIndex: s.lastIndex}
 	return draft
 }

@@ -8,9 +8,13 @@ import (
 
 // getOrderDeadline reserves the end of an attempt's time for the commit, or for the refusal to
 // reach the producer. Without the margin, a long queue would order only appends that are about
-// to time out, and goodput would fall to zero. A wait before Submit does not shorten the margin.
-func (r *Request) getOrderDeadline(now clock.Instant) clock.Instant {
-	return r.Deadline.Add(-min(max(r.Deadline.Sub(now), r.Append.Timeout)/4, maxOrderMargin))
+// to time out, and goodput would fall to zero.
+//
+// A request that has waited before Submit still needs time for a commit. That takes at least the age of the oldest
+// uncommitted batch. Only a quarter of the timeout is reserved, because on slow disks a retry learns the offset.
+func (s *Sequencer) getOrderDeadline(now clock.Instant, request *Request) clock.Instant {
+	commitMargin := min(s.window.getOldestAge(now), request.Append.Timeout/4)
+	return request.Deadline.Add(-min(max(request.Deadline.Sub(now)/4, commitMargin), maxOrderMargin))
 }
 
 func (a *attempt) getExpiry() clock.Instant {

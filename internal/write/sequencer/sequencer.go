@@ -113,7 +113,7 @@ func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint
 		s.addError(request.Callback, ErrNotLeader)
 	case state.status == statusCommitted && request.ChainPosition.IsZero():
 		s.addDuplicateReply(request, state.original)
-	case request.getOrderDeadline(now) <= now:
+	case s.getOrderDeadline(now, request) <= now:
 		s.refuseRequest(request, state, errExpiredUnordered)
 	case s.pending.byteCount-s.heldBytes+s.lookups.getByteCount() >= s.limits.MaxPendingBytes:
 		// The append's own size is not counted, or small appends would starve large ones.
@@ -125,7 +125,7 @@ func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint
 
 func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idState) *attempt {
 	admitted := s.pending.add(request)
-	admitted.arrivalTime, admitted.orderDeadline = now, request.getOrderDeadline(now)
+	admitted.arrivalTime, admitted.orderDeadline = now, s.getOrderDeadline(now, request)
 	s.nextExpiry = min(s.nextExpiry, admitted.orderDeadline)
 	admitted.state = state
 	state.referenceCount++

@@ -1,5 +1,11 @@
 package sequencer
 
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+)
+
 // window holds the uncommitted batches, oldest first.
 type window struct {
 	batches                []inflightBatch
@@ -9,10 +15,12 @@ type window struct {
 type inflightBatch struct {
 	states    []*idState
 	byteCount int
+	// builtAt is clock.Never for a control batch.
+	builtAt clock.Instant
 }
 
-func (w *window) add(states []*idState, byteCount int) {
-	w.batches = append(w.batches, inflightBatch{states: states, byteCount: byteCount})
+func (w *window) add(states []*idState, byteCount int, builtAt clock.Instant) {
+	w.batches = append(w.batches, inflightBatch{states: states, byteCount: byteCount, builtAt: builtAt})
 	w.appendCount += len(states)
 	w.byteCount += byteCount
 }
@@ -23,6 +31,13 @@ func (w *window) removeOldest() []*idState {
 	w.appendCount -= len(oldest.states)
 	w.byteCount -= oldest.byteCount
 	return oldest.states
+}
+
+func (w *window) getOldestAge(now clock.Instant) time.Duration {
+	if len(w.batches) == 0 {
+		return 0
+	}
+	return max(0, now.Sub(w.batches[0].builtAt))
 }
 
 func (w *window) getNewest(count int) []inflightBatch { return w.batches[len(w.batches)-count:] }
