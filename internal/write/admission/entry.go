@@ -33,6 +33,8 @@ type Request struct {
 type Reply struct {
 	// IsNewlyStored is false for a problem or a duplicate, which can overtake the leader's queue.
 	IsNewlyStored, IsDuplicate bool
+	// IsOverloaded includes the refusal of an append that reached the leader too late.
+	IsOverloaded bool
 	// IsMarked is the result of Marker.ObserveReply.
 	IsMarked bool
 	// IsCallerGone means that the client has closed its connection. It may be false for a latency under MinOverdueLatency.
@@ -59,6 +61,8 @@ type Entry[Value any] struct {
 	isSurplus bool
 	// isProbe is true for an append that was sent although a window was full.
 	isProbe bool
+	// wasSentUnderMark is Queue.IsLeaderMarking at sentAt.
+	wasSentUnderMark bool
 }
 
 // IsQueued reports whether the append awaits a Decision.

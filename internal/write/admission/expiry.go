@@ -38,7 +38,7 @@ func (q *Queue[Value]) observeOverdueReplies(now clock.Instant, e *Entry[Value],
 		w.overdueAt, w.markedUntil = now, now.Add(holdDuration)
 	case now >= w.markedUntil:
 		w.overdueAt = 0
-	case w.overdueAt != 0 && (reply.IsNewlyStored || reply.IsDuplicate) && now < q.shedder.overloadedUntil:
+	case w.overdueAt != 0 && (reply.IsNewlyStored || reply.IsDuplicate || reply.IsOverloaded) && now < q.shedder.overloadedUntil:
 		w.markedUntil = now.Add(holdDuration)
 	}
 }
