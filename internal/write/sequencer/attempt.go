@@ -18,10 +18,8 @@ type attempt struct {
 	state *idState
 	// predecessor is the state of Append.After, or nil.
 	predecessor *idState
-	// orderDeadline is when the attempt is refused unless its request ID has been ordered.
-	orderDeadline clock.Instant
-	arrivalTime   clock.Instant
-	byteCount     int
+	arrivalTime clock.Instant
+	byteCount   int
 	// isOriginal is true once this copy is in a batch.
 	isOriginal bool
 	// isHeld is true while the attempt waits for a predecessor or a deferred lookup.
@@ -85,16 +83,19 @@ func (l *attemptList) linkNeighbors(previous, next *attempt) {
 
 // attemptSet is a set with constant-time removal and a deterministic order.
 type attemptSet struct {
-	attempts     []*attempt
-	byteCount    int
-	arrivalCount uint64
-	free         freeList[attempt]
+	attempts []*attempt
+	// orderDeadlines[i] is when attempts[i] is refused unless its request ID has been ordered.
+	// It is separate, so that a scan for expired attempts has no cache miss for the others.
+	orderDeadlines []clock.Instant
+	byteCount      int
+	arrivalCount   uint64
+	free           freeList[attempt]
 }
 
-func (s *attemptSet) add(request *Request) *attempt {
+func (s *attemptSet) add(request *Request, orderDeadline clock.Instant) *attempt {
 	added := s.free.takeObject()
 	*added = attempt{Request: request, byteCount: GetQueuedBytes(&request.Append), arrivalNumber: s.arrivalCount, setIndex: len(s.attempts)}
-	s.attempts = append(s.attempts, added)
+	s.attempts, s.orderDeadlines = append(s.attempts, added), append(s.orderDeadlines, orderDeadline)
 	s.byteCount += added.byteCount
 	s.arrivalCount++
 	return added
@@ -104,13 +105,12 @@ func (s *attemptSet) remove(removed *attempt) {
 	lastIndex := len(s.attempts) - 1
 	moved := s.attempts[lastIndex]
 	s.attempts[removed.setIndex], moved.setIndex = moved, removed.setIndex
-	s.attempts[lastIndex] = nil
-	s.attempts = s.attempts[:lastIndex]
+	s.attempts[lastIndex], s.orderDeadlines[removed.setIndex] = nil, s.orderDeadlines[lastIndex]
+	s.attempts, s.orderDeadlines = s.attempts[:lastIndex], s.orderDeadlines[:lastIndex]
 	s.byteCount -= removed.byteCount
 }
 
-// selectAttempts returns the matching attempts in arrival order, so that a gateway that resends
-// on each reply keeps its chains in order.
+// selectAttempts returns the matching attempts in arrival order.
 func (s *attemptSet) selectAttempts(matches func(*attempt) bool) []*attempt {
 	var selected []*attempt
 	for _, current := range s.attempts {
@@ -118,8 +118,29 @@ func (s *attemptSet) selectAttempts(matches func(*attempt) bool) []*attempt {
 			selected = append(selected, current)
 		}
 	}
-	slices.SortFunc(selected, func(a, b *attempt) int { return cmp.Compare(a.arrivalNumber, b.arrivalNumber) })
-	return selected
+	return sortByArrival(selected)
+}
+
+// selectExpired returns, in arrival order, the attempts that expire by cutoff. nextExpiry is not later than that of any other.
+func (s *attemptSet) selectExpired(cutoff clock.Instant) (expired []*attempt, nextExpiry clock.Instant) {
+	nextExpiry = clock.Never
+	for i, expiry := range s.orderDeadlines {
+		if expiry <= cutoff && s.attempts[i].state.status == statusOrdered {
+			expiry = s.attempts[i].Deadline
+		}
+		if expiry <= cutoff {
+			expired = append(expired, s.attempts[i])
+		} else {
+			nextExpiry = min(nextExpiry, expiry)
+		}
+	}
+	return sortByArrival(expired), nextExpiry
+}
+
+// sortByArrival orders replies, so that a gateway that resends on each reply keeps its chains in order.
+func sortByArrival(attempts []*attempt) []*attempt {
+	slices.SortFunc(attempts, func(a, b *attempt) int { return cmp.Compare(a.arrivalNumber, b.arrivalNumber) })
+	return attempts
 }
 
 // unlinkAttempt removes an attempt from its list or heap, if any, and returns it.

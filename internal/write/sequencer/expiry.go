@@ -17,13 +17,6 @@ func (s *Sequencer) getOrderDeadline(now clock.Instant, request *Request) clock.
 	return request.Deadline.Add(-min(max(request.Deadline.Sub(now)/4, commitMargin), maxOrderMargin))
 }
 
-func (a *attempt) getExpiry() clock.Instant {
-	if a.state.status == statusOrdered {
-		return a.Deadline
-	}
-	return a.orderDeadline
-}
-
 // GetNextExpiry returns when to call NextBatch even without new inputs, or clock.Never.
 func (s *Sequencer) GetNextExpiry() clock.Instant { return s.nextExpiry }
 
@@ -34,14 +27,8 @@ func (s *Sequencer) expireAttempts(now clock.Instant) {
 		return
 	}
 	cutoff := now.Add(time.Duration(len(s.pending.attempts)) * scanIntervalPerAttempt)
-	s.nextExpiry = clock.Never
-	expired := s.pending.selectAttempts(func(current *attempt) bool {
-		expiry := current.getExpiry()
-		if expiry > cutoff {
-			s.nextExpiry = min(s.nextExpiry, expiry)
-		}
-		return expiry <= cutoff
-	})
+	expired, nextExpiry := s.pending.selectExpired(cutoff)
+	s.nextExpiry = nextExpiry
 	for _, current := range expired {
 		if current.isHeldInChain || current.list == &s.released {
 			s.refuseAttempt(current, errChainIncomplete)

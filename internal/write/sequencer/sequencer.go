@@ -124,9 +124,9 @@ func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint
 }
 
 func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idState) *attempt {
-	admitted := s.pending.add(request)
-	admitted.arrivalTime, admitted.orderDeadline = now, s.getOrderDeadline(now, request)
-	s.nextExpiry = min(s.nextExpiry, admitted.orderDeadline)
+	orderDeadline := s.getOrderDeadline(now, request)
+	admitted := s.pending.add(request, orderDeadline)
+	admitted.arrivalTime, s.nextExpiry = now, min(s.nextExpiry, orderDeadline)
 	admitted.state = state
 	state.referenceCount++
 	state.attemptCount++

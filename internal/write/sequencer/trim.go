@@ -8,7 +8,7 @@ import (
 
 // TrimQueues releases the capacity of a past backlog. It changes no decision.
 func (s *Sequencer) TrimQueues() {
-	s.pending.attempts = capacity.Trim(s.pending.attempts)
+	s.pending.attempts, s.pending.orderDeadlines = capacity.Trim(s.pending.attempts), capacity.Trim(s.pending.orderDeadlines)
 	s.pending.free, s.ids.free = nil, nil
 	s.ids.states.trimCapacity()
 	s.ids.committed.trimCapacity()
