@@ -45,11 +45,11 @@ type testCluster struct {
 }
 
 type testVoter struct {
-	lastWriter atomic.Value
-	cluster    *testCluster
-	identity   *transport.Identity
-	server     *Server
-	stop       func()
+	lastWriter, lastDeadline atomic.Value
+	cluster                  *testCluster
+	identity                 *transport.Identity
+	server                   *Server
+	stop                     func()
 	// stopped is closed once the voter has closed its listener and its connections.
 	stopped chan struct{}
 	// pause blocks every call into the voter while it is locked.
@@ -215,7 +215,8 @@ func (v *testVoter) AppendInChain(request event.Append, _ chain.Position, deadli
 	v.Append(request, deadline, callback)
 }
 
-func (v *testVoter) Append(request event.Append, _ time.Time, callback service.AppendCallback) {
+func (v *testVoter) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
+	v.lastDeadline.Store(deadline)
 	v.copyCount.Add(1)
 	v.lastWriter.Store(strings.Clone(request.Writer))
 	defer v.lockCluster()()
