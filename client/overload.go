@@ -9,22 +9,23 @@ import (
 
 // refusalSeries is a series of ErrOverloaded from one server.
 type refusalSeries struct {
-	address             string
+	address string
+	// lastTime includes the delay that the last refusal stated.
 	firstTime, lastTime time.Time
 }
 
-func (r *refusalSeries) addRefusal(address string, now time.Time) (isSustained bool) {
+func (r *refusalSeries) addRefusal(address string, now time.Time, retryDelay time.Duration) (isSustained bool) {
 	if address != r.address || now.Sub(r.lastTime) > maxRefusalInterval {
 		r.address, r.firstTime = address, now
 	}
-	r.lastTime = now
+	r.lastTime = now.Add(retryDelay)
 	return now.Sub(r.firstTime) >= sustainedOverloadDuration
 }
 
 // recordOverload takes an ErrOverloaded from address, and reports whether appends should move to another gateway.
-func (s *serverSet) recordOverload(address string, now time.Time) (shouldMove bool) {
+func (s *serverSet) recordOverload(address string, now time.Time, retryDelay time.Duration) (shouldMove bool) {
 	s.mutex.Lock()
-	isSustained := s.refusals.addRefusal(address, now)
+	isSustained := s.refusals.addRefusal(address, now, retryDelay)
 	s.mutex.Unlock()
 	return isSustained && s.leaveOverloadedServer(address, now)
 }

@@ -21,7 +21,7 @@ func TestOnlyASustainedOverloadMovesAppendsToAnotherGateway(t *testing.T) {
 		servers := serverSet{servers: []server{{address: "a", role: service.RoleGateway}, {address: "b", role: testCase.otherRole}}}
 		var moveTimes []time.Duration
 		for start, elapsed := time.Now(), time.Duration(0); elapsed < time.Minute; elapsed += testCase.refusalInterval {
-			if servers.recordOverload("a", start.Add(elapsed)) {
+			if servers.recordOverload("a", start.Add(elapsed), 0) {
 				moveTimes = append(moveTimes, elapsed)
 			}
 		}

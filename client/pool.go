@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -193,7 +194,7 @@ func (p *sessionPool) reportError(used *session, err error) {
 	shouldMove := isServerFailure(err)
 	switch isCurrent := used == p.appendSession.Load(); {
 	case errors.Is(err, ErrOverloaded):
-		shouldMove = isCurrent && p.servers.recordOverload(used.address, time.Now())
+		shouldMove = isCurrent && p.servers.recordOverload(used.address, time.Now(), problem.GetRetryDelay(err))
 	case errors.Is(err, ErrOutcomeUnknown) && used.role == service.RoleGateway:
 		// In an overload every gateway gives this answer. One that has lost the leader answers the retry with ErrNoQuorum.
 		shouldMove = isCurrent && p.servers.leaveOverloadedServer(used.address, time.Now())

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/backoff"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -31,7 +32,9 @@ func (b *retrySchedule) scheduleRetry(deadline time.Time, lastError error) (time
 	if errors.Is(lastError, errSessionReplaced) && time.Until(deadline) > 0 {
 		return time.Now(), nil // Another server has just answered.
 	}
-	retryTime := time.Now().Add(b.takeDelay())
+	// A stated delay never ends the call early, because its caller might then retry even sooner.
+	statedDelay := min(backoff.AddJitter(problem.GetRetryDelay(lastError), rand.Float64()), (time.Until(deadline)-minAttemptDuration)/2)
+	retryTime := time.Now().Add(max(b.takeDelay(), statedDelay))
 	if deadline.Sub(retryTime) < minAttemptDuration {
 		return time.Time{}, addStopReason(lastError, context.DeadlineExceeded)
 	}

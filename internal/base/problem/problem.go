@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
@@ -44,6 +45,8 @@ func (c Code) Error() string { return string(c) }
 type Error struct {
 	Code   Code
 	Detail string
+	// RetryDelay, unless 0, is how long the client should wait after Overloaded. Encode omits it.
+	RetryDelay time.Duration
 }
 
 // Errorf returns an Error with a formatted detail.
@@ -80,6 +83,14 @@ func Convert(err error, defaultCode Code) *Error {
 		defaultCode = code
 	}
 	return &Error{Code: defaultCode, Detail: err.Error()}
+}
+
+// GetRetryDelay returns the RetryDelay of the Error in err's chain, or 0.
+func GetRetryDelay(err error) time.Duration {
+	if converted, ok := errors.AsType[*Error](err); ok {
+		return converted.RetryDelay
+	}
+	return 0
 }
 
 // ConvertForUser is Convert for an error that leaves the cluster: NotLeader becomes NoQuorum.

@@ -1,6 +1,8 @@
 package clientproto
 
 import (
+	"time"
+
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -18,7 +20,7 @@ import (
 //	              or if filtered, the log position, the log position's append if flagged, and the records of an event.Selection
 //	KindDocument  JSON, to the end of the payload
 //	KindDone      empty
-//	KindProblem   problem.Error
+//	KindProblem   problem.Error | from wire version 4, and only if it is not 0: retry delay ms uvarint
 type Reply struct {
 	Kind transport.Kind
 	ID   CorrelationID
@@ -67,6 +69,9 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 		return conn.Queue(r.Kind, encoder.Buffer, r.Document)
 	case KindProblem:
 		r.Problem.Encode(&encoder)
+		if delay := r.Problem.RetryDelay.Milliseconds(); delay > 0 && conn.Version() >= wire.Version4 {
+			encoder.PutUvarint(uint64(delay))
+		}
 	case KindPage:
 		encoder.PutUvarint(uint64(r.Page.From))
 		encoder.PutUvarint(uint64(r.Page.NextOffset))
@@ -103,6 +108,9 @@ func DecodeReply(frame transport.Frame) (Reply, error) {
 		reply.Document = decoder.ReadRaw(decoder.Len())
 	case KindProblem:
 		reply.Problem = problem.Decode(decoder)
+		if decoder.Len() > 0 {
+			reply.Problem.RetryDelay = time.Duration(min(decoder.ReadUvarint(), uint64(service.MaxTimeout.Milliseconds()))) * time.Millisecond
+		}
 	case KindDone:
 	default:
 		decoder.Failf("frame kind %d is not a reply", frame.Kind)

@@ -115,7 +115,8 @@ func (s *shard) finishAttempt(current operation, reply appendReply, now clock.In
 		s.completeOperation(current, infiniteLatency)
 	default:
 		s.generator.recordError(reply.err)
-		current.attemptStart = now.Add(drawBackoff(int(current.attemptCount) - 1))
+		statedDelay := backoff.AddJitter(problem.GetRetryDelay(reply.err), rand.Float64())
+		current.attemptStart = now.Add(max(drawBackoff(int(current.attemptCount)-1), statedDelay))
 		heap.Push(&s.delayed, current)
 	}
 }

@@ -64,9 +64,9 @@ type Forwarder[Token any] struct {
 	lastAttemptID uint64
 	commit        event.LogPosition
 	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
-	endOffset     event.Offset
-	isClosed      bool
-	errMemoryFull *problem.Error
+	endOffset                   event.Offset
+	isClosed                    bool
+	errMemoryFull, errCongested *problem.Error
 
 	// relayName is the argument of SetRelay.
 	relayName       string
@@ -95,6 +95,7 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 		routeLatency:  phi.NewModel(routeLatencyBounds),
 		authenticator: NewAuthenticator(config.ReceiptKey),
 		errMemoryFull: newMemoryError(config.MaxPendingBytes),
+		errCongested:  errCongested,
 		refusalStart:  now.Add(NoQuorumTimeout),
 		pingAt:        now.Add(idlePingDelay),
 		lastAttemptID: config.Seed >> 1, // IDs order the attempts, so they must not wrap.

@@ -1,0 +1,24 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/problem"
+)
+
+func TestRetryWaitsForTheStatedDelayAsFarAsTheDeadlineAllows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refusal := &problem.Error{Code: problem.Overloaded, RetryDelay: 2 * time.Second}
+		for timeout, expected := range map[time.Duration][2]time.Duration{
+			time.Minute: {time.Second, 2 * time.Second},
+			time.Second: {(time.Second - minAttemptDuration) / 2, (time.Second - minAttemptDuration) / 2},
+		} {
+			retryTime, err := new(retrySchedule).scheduleRetry(time.Now().Add(timeout), refusal)
+			if delay := time.Until(retryTime); err != nil || delay < expected[0] || delay > expected[1] {
+				t.Errorf("with a timeout of %s, the delay is %s and the error %v, expected a delay in %s", timeout, delay, err, expected)
+			}
+		}
+	})
+}
