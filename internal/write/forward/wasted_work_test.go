@@ -66,3 +66,27 @@ func TestAppendsThatWouldExpireAreRefusedOnlyWhileTheLeaderMarks(t *testing.T) {
 			refusedBefore, refusedDuring, refusedAfter, m.failureCount)
 	}
 }
+
+func TestMarkedUnknownOutcomeCountsAsAMark(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.submitAppends("expired")
+	h.ReceiveReply(h.now, "a", Reply{ID: h.requireSends("a", "expired")[0].Request.ID, Outcome: makeOutcome(problem.OutcomeUnknown), IsMarked: true})
+	if !h.IsLeaderCongested(h.now) {
+		t.Error("the member does not limit its bytes in flight")
+	}
+}
+
+func TestRefusalStatesTheTimeThatTheWaitingAppendsNeed(t *testing.T) {
+	m := newLinkModel(t)
+	m.isMarking = true
+	m.applyLoad(3*time.Second, 2*linkAppendsPerStep)
+	var stated time.Duration
+	for stepCount := 0; stated == 0 && stepCount < 100; stepCount++ {
+		m.applyLoad(linkStep, 2*linkAppendsPerStep)
+		stated = m.getCongestionError().RetryDelay
+	}
+	expected := min(time.Duration(m.pending.queue.GetQueuedCount())*linkStep/linkAppendsPerStep, 2*time.Second)
+	if stated <= expected/2 || stated > 2*expected {
+		t.Errorf("the retry delay is %s, expected about %s", stated, expected)
+	}
+}

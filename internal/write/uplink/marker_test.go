@@ -1,10 +1,13 @@
 package uplink
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/write/admission"
@@ -17,6 +20,15 @@ func fillBacklog(marker *admission.Marker) (arrivalCount int) {
 		marker.ObserveArrival()
 	}
 	return arrivalCount
+}
+
+// markAllReplies reports late replies in the future, which mark all replies until then.
+func markAllReplies(marker *admission.Marker) {
+	fillBacklog(marker)
+	for _, delay := range []time.Duration{time.Hour, 2 * time.Hour} {
+		marker.ObserveArrival()
+		marker.ObserveReply(clock.Now().Add(delay), delay, true)
+	}
 }
 
 func TestAppendThatWaitedInAStandingQueueGetsAMarkedReply(t *testing.T) {
@@ -54,13 +66,8 @@ func TestOnlyAMarkedReplyTellsTheGatewayOfCongestion(t *testing.T) {
 	t.Parallel()
 	for _, isMarked := range []bool{false, true} {
 		cluster := newTestCluster(t)
-		if marker := &cluster.voters["a"].server.marker; isMarked {
-			fillBacklog(marker)
-			// Late replies in the future mark all replies until then.
-			for _, delay := range []time.Duration{time.Hour, 2 * time.Hour} {
-				marker.ObserveArrival()
-				marker.ObserveReply(clock.Now().Add(delay), delay, true)
-			}
+		if isMarked {
+			markAllReplies(&cluster.voters["a"].server.marker)
 		}
 		startTime := clock.Now()
 		client := cluster.startGateway(t.Context())
@@ -70,4 +77,27 @@ func TestOnlyAMarkedReplyTellsTheGatewayOfCongestion(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRelayPassesMarksOn(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	markAllReplies(&cluster.voters["a"].server.marker)
+	gateway, _ := cluster.startRelayedGateway(t.Context(), cluster)
+	var offset event.Offset
+	// Each direct reply is marked too, so the last mark must come from an append that took only the relay.
+	waitUntil(t, "a relayed append has prolonged the mark", func() (isProlonged bool) {
+		var wasUsable bool
+		var before service.RelayStatistics
+		gateway.applyInput(func(clock.Instant) {
+			wasUsable, before = gateway.forwarder.IsRelayUsable(), gateway.forwarder.GetRelayStatistics()
+		})
+		sentAt := clock.Now()
+		requireOffset(t, startAppend(gateway, fmt.Sprint(offset)), offset)
+		offset++
+		gateway.applyInput(func(clock.Instant) {
+			isProlonged = wasUsable && gateway.forwarder.GetRelayStatistics() == before && gateway.forwarder.IsLeaderMarking(sentAt.Add(2*time.Second))
+		})
+		return isProlonged
+	})
 }
