@@ -43,8 +43,16 @@ An application that reads through another API and produces through Kafka still s
 
 ## Names
 
-`events` is marked as internal. Omitting it from the list of all topics would also protect the patterns of librdkafka and kafkajs, which match internal topics.
-But kafka-go and librdkafka take a topic that the list omits for deleted, so its consumers would fail.
+`events` is marked as internal. That was not enough: the patterns of librdkafka and kafkajs match internal topics, and got 20 records for 10 (wrong-830).
+
+| Option | Verdict |
+|---|---|
+| Omit it from every list of all topics | kafka-go takes a topic that the list omits for deleted, so its consumers would fail. |
+| The coordinator removes it from subscriptions | It sees only names, so a consumer that has asked for `events` would silently get nothing. |
+| List it on connections that have named it | A group's leader names the topics of all members, so the duplicates would outlast a rolling restart. |
+| Omit it for kafkajs, and for librdkafka unless the request allows the creation of topics | Chosen. librdkafka's requests for patterns never allow that, and those of `kcat -L` and of admin clients do. |
+
+The cost is that a consumer of `events` with librdkafka 2.0.2 gets `UNKNOWN_TOPIC_OR_PARTITION` and rebalances for 0.5 s when its application lists all topics through it. One with 2.14 is not affected.
 
 Kafka's internal names are never registered. Events with such a topic are still stored, as beyond 1,000 topics, because an import or a retry of an old append must not fail.
 

@@ -40,7 +40,18 @@ An independent model tester measured stalls of up to 25 s in librdkafka consumer
 | The client ID and the token's name | Chosen. The longest wait in the same case is 0.5 s. |
 
 A Metadata request carries nothing else that is equal on all of a client's connections. So no key both agrees behind every NAT and spreads clients that have one ID and one token name.
-Those now share a gateway, which is a real cost for a fleet with default IDs. A member warns when it has seen 32 hosts with one key, and `--kafka-route-by-address` restores the old key.
+At first those shared a gateway, with a warning and a flag that restored the old key. An audit found all 48 of 48 hosts with a default ID on one of 6 gateways (hang-831),
+so the rise to level 4 would have moved a whole fleet there.
+
+| Fleets with one ID | Verdict |
+|---|---|
+| The address as the default, and a flag for NAT | Rejected (reasoned). Every client behind such a NAT would stall again. |
+| Each member adds the address once it has seen many hosts | Rejected (reasoned). A gateway that serves few of them would send those back. |
+| A mark in the replicated state | Rejected (reasoned). It needs a quota, and a read from the leader for each ID. |
+| The gateway that the ID selects counts its hosts, and states the key as shared | Chosen. Members already check that gateway every 2 s before they name it, so it costs no request. The busiest gateway had 12 of the 48 hosts. |
+
+A gateway that restarts has forgotten its keys, and gets the clients that load metadata until it has seen 8 hosts again and the others have checked it.
+A fleet with one ID behind a NAT that shows that gateway 8 addresses is routed as by v0.3.0. The flag is removed.
 The key changes with the feature level, because old and new members would otherwise disagree throughout an upgrade.
 
 ## Restores

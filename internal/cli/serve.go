@@ -68,7 +68,6 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`ADDRESS` at which others reach --listen (default the same)")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`ADDRESS` of the HTTP API (default the port after --listen)")
 	flags.StringVar(&config.KafkaListenAddress, "kafka-listen", "", "on a gateway or follower: `ADDRESS` at which to serve Kafka clients (default none)")
-	flags.BoolVar(&config.KafkaRoutesByAddress, "kafka-route-by-address", false, "also spread Kafka clients by their IP address; set it on all members with --kafka-listen, and only if all see the same address for a client")
 	flags.StringVar(&config.KafkaAdvertiseAddress, "kafka-advertise", "", "`ADDRESS` at which clients reach --kafka-listen (default the same, with the host of --advertise for a wildcard)")
 	flags.StringVar(&config.CredentialsDirectory, "credentials", "", "this member's `DIR` from quorlog init, needed off loopback; SIGHUP reloads it")
 	flags.StringSliceVar(&options.voters, "voters", nil, "on a voter: `NAME=ADDRESS,...` of all 1, 3 or 5 voters")

@@ -18,13 +18,16 @@ type BrokerState struct {
 	IsInOtherCluster bool
 	// HasLeader means that the member has a route to a leader.
 	HasLeader bool
+	// SharedKeys is the result of its SharedKeyDetector.ListKeys.
+	SharedKeys []uint64
 }
 
 // brokerCheck is guarded by topologyCache.mutex.
 type brokerCheck struct {
 	leaderComparison
-	// isForeign is the broker's last answer.
-	isForeign bool
+	// isForeign and sharedKeys are from the broker's last answer.
+	isForeign  bool
+	sharedKeys []uint64
 	// isRefused shows a dead process before gossip does, which takes seconds when many die together.
 	isRefused bool
 	expiry    time.Time
@@ -55,6 +58,15 @@ func (c *topologyCache) checkBrokers(brokers []broker, ownName string) bool {
 		}
 	}
 	return true
+}
+
+func (c *topologyCache) getSharedKeys(checked broker) []uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if check := c.checks[checked.address]; check != nil {
+		return check.sharedKeys
+	}
+	return nil
 }
 
 func isAliveGateway(member service.Member) bool {
@@ -90,6 +102,7 @@ func (c *topologyCache) runCheck(address string, check *brokerCheck, done chan<-
 	}
 	wasPartitioned := check.isPartitioned
 	if err == nil {
+		check.sharedKeys = state.SharedKeys
 		check.recordAnswer(time.Now(), state.HasLeader, hasOwnLeader)
 	} else {
 		check.recordFailure()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 type twoFollowers struct{ service.Inspector }
@@ -24,7 +25,8 @@ func (twoFollowers) GetStatus() service.Status { return service.Status{HasQuorum
 func TestMetadataOmitsABrokerWhileItIsInOtherCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isSilent, isCorrected atomic.Bool
-		c := connection{server: &server{Config: Config{Backend: service.Backend{Inspector: twoFollowers{}}, RoutesByAddress: true}}}
+		c := connection{server: &server{Config: Config{Backend: service.Backend{Inspector: twoFollowers{}}, SharedKeys: new(SharedKeyDetector)}}}
+		c.Store.GetFeatureLevel = servicetest.GetMaxFeatureLevel
 		c.topology.inspector = twoFollowers{}
 		c.topology.inspectBroker = func(ctx context.Context, address string) (BrokerState, error) {
 			if isSilent.Load() {

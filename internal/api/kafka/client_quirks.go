@@ -1,6 +1,7 @@
 package kafkaapi
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -40,6 +41,10 @@ const (
 	// quirkRejectsEmptyControlBatch means that a control batch must have a record. Other clients get their empty
 	// batches as control batches, because librdkafka takes any other for a truncated response.
 	quirkRejectsEmptyControlBatch
+	// quirkMatchesInternalTopics marks a Metadata to whose list of all topics the client may apply a pattern, also to the internal ones.
+	quirkMatchesInternalTopics
+	// quirkMarksPatternRequests means that such a Metadata never allows the creation of topics, unlike those of producers and admin clients.
+	quirkMarksPatternRequests
 )
 
 func (q quirkSet) has(quirk quirkSet) bool { return q&quirk != 0 }
@@ -48,6 +53,7 @@ func (q quirkSet) has(quirk quirkSet) bool { return q&quirk != 0 }
 const (
 	confluentSoftwarePrefix = "confluent-kafka-"
 	franzSoftwareName       = "kgo"
+	javaSoftwareName        = "apache-kafka-java"
 	kafkaPythonSoftwareName = "kafka-python"
 	saramaSoftwareName      = "sarama"
 )
@@ -83,6 +89,12 @@ var quirkTable = []struct {
 	}},
 	{"kafkajs", quirkKeepsReadReplica | quirkRetriesSameBroker, func(f *clientFingerprint) bool {
 		return f.isRequest(kmsg.Metadata, kafkaJSMetadataVersion)
+	}},
+	{"kafkajs", quirkMatchesInternalTopics, func(f *clientFingerprint) bool {
+		return f.isRequest(kmsg.Metadata, kafkaJSMetadataVersion) && f.softwareName == ""
+	}},
+	{"librdkafka, under any name but those of other libraries", quirkMatchesInternalTopics | quirkMarksPatternRequests, func(f *clientFingerprint) bool {
+		return !slices.Contains([]string{"", franzSoftwareName, javaSoftwareName, kafkaPythonSoftwareName, saramaSoftwareName}, f.softwareName)
 	}},
 	{"kafkajs at its bootstrap server", quirkTakesOnlyBrokers, func(f *clientFingerprint) bool {
 		return f.isRequest(kmsg.Metadata, kafkaJSMetadataVersion) && f.apiVersionsVersion == kafkaJSAPIVersionsVersion && !f.hasMetadata
@@ -156,6 +168,11 @@ func (f *clientFingerprint) addRequest(received *request) {
 func (q quirkSet) acceptsEmptyBatch(requested kmsg.FetchRequestTopicPartition) bool {
 	isKafkaGo := q.has(quirkMayBeKafkaGo) && requested.CurrentLeaderEpoch < 0 && requested.LogStartOffset == 0
 	return !q.has(quirkRejectsEmptyBatch) && !isKafkaGo
+}
+
+// mayMatchWholeLog takes a Metadata for all topics. A pattern that matched event.WholeLogTopic would get each record twice.
+func (q quirkSet) mayMatchWholeLog(body *kmsg.MetadataRequest) bool {
+	return q.has(quirkMatchesInternalTopics) && (!q.has(quirkMarksPatternRequests) || !body.AllowAutoTopicCreation)
 }
 
 // convertNodeID returns the ID by which the client knows a broker. Short IDs need to be distinct only among the few brokers of one client.

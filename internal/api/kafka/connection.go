@@ -48,6 +48,8 @@ type connection struct {
 	unacknowledgedClientID *string
 	// isBetweenFrames means that the last read found no byte of a further request.
 	isBetweenFrames bool
+	// isHostRecorded means that Config.SharedKeys has clientHost.
+	isHostRecorded bool
 	// lastArrivalTime is that of the previous request, or of the connection.
 	lastArrivalTime time.Time
 

@@ -66,9 +66,9 @@ func (c *connection) trackFetch(received *request, wait time.Duration, isRedirec
 	switch {
 	case !received.quirks.has(quirkStaysWithReplica):
 	case c.Role == service.RoleFollower:
-		c.Consumers.recordConsumer(c.getRoutingKey(received), wait+followerArrivalTimeout)
+		c.Consumers.recordConsumer(getClientKey(received), wait+followerArrivalTimeout)
 	case isRedirected:
-		c.Consumers.recordConsumer(c.getRoutingKey(received), maxReplicaPreference)
+		c.Consumers.recordConsumer(getClientKey(received), maxReplicaPreference)
 	}
 }
 
@@ -90,11 +90,11 @@ func (c *connection) bypassUnreachableFollower(received *request, brokers []brok
 }
 
 func (c *connection) isFollowerBypassed(received *request, gateway, follower broker) bool {
-	key := c.getRoutingKey(received)
+	key, clientKey := c.getRoutingKey(received), getClientKey(received)
 	verdict, _ := c.bypassVerdicts.Get(key)
 	if time.Since(verdict.checkTime) > bypassVerdictLifetime {
 		wasBypassed := verdict.isBypassed
-		verdict = bypassVerdict{time.Now(), c.isConsumerMissing(gateway, key) && c.isConsumerMissing(follower, key)}
+		verdict = bypassVerdict{time.Now(), c.isConsumerMissing(gateway, clientKey) && c.isConsumerMissing(follower, clientKey)}
 		if c.bypassVerdicts.Add(key, verdict); verdict.isBypassed && !wasBypassed {
 			c.Logger.Info("a Kafka consumer does not fetch from its follower, so its gateway serves it; check that it can reach that address",
 				"client", c.clientHost, "client_id", received.clientID, "follower", follower.name, "host", follower.Host, "port", follower.Port)

@@ -74,6 +74,7 @@ func (c *connection) dispatchRequest(ctx context.Context, received *request) (re
 	if received.authorizationError != nil && selected.scope == auth.ScopeAny {
 		return nil, received.authorizationError
 	}
+	c.recordHost(received)
 	return selected.start(c, ctx, received)
 }
 

@@ -59,7 +59,7 @@ func newConfig(log *servicetest.Log) Config {
 	store := kafkastate.Store{State: servicetest.NewState(100), GetFeatureLevel: servicetest.GetMaxFeatureLevel}
 	return Config{
 		Name: "gateway-1", Role: service.RoleGateway, Backend: backend, Store: store, Logger: slog.New(slog.DiscardHandler),
-		Consumers: NewConsumerTracker(service.RoleGateway),
+		Consumers: NewConsumerTracker(service.RoleGateway), SharedKeys: new(SharedKeyDetector),
 	}
 }
 

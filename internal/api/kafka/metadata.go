@@ -63,7 +63,6 @@ func (c *connection) serveDescribeCluster(_ context.Context, received *request, 
 func (c *connection) describeBrokers(received *request) (*kmsg.MetadataResponse, kmsg.MetadataResponseTopicPartition) {
 	clusterID := c.Backend.HistoryGuard.FindClusterID()
 	response, template := kmsg.NewPtrMetadataResponse(), kmsg.NewMetadataResponseTopicPartition()
-	c.warnOfSharedKey(received)
 	for _, listed := range c.bypassUnreachableFollower(received, c.selectClientBrokers(received)) {
 		listed.NodeID = received.quirks.convertNodeID(listed.NodeID)
 		// A redirected client would keep sending its requests to this member.

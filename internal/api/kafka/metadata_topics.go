@@ -26,7 +26,9 @@ type requestedTopic struct {
 
 func (s *server) findRequestedTopics(ctx context.Context, received *request, body *kmsg.MetadataRequest) (topics []requestedTopic) {
 	if body.Topics == nil || body.Version == 0 && len(body.Topics) == 0 {
-		return s.listTopics(ctx, received)
+		return slices.DeleteFunc(s.listTopics(ctx, received), func(listed requestedTopic) bool {
+			return listed.Name == event.WholeLogTopic && received.quirks.mayMatchWholeLog(body)
+		})
 	}
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()

@@ -5,54 +5,91 @@ import (
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
+
+// Every member must name the same brokers to a client. Behind a NAT or a proxy they see different addresses, so the key is the
+// client's ID. A fleet with one ID would then use one gateway. That gateway sees the fleet's hosts, and states the key as shared
+// in its BrokerState. All members then add the address to that key. See journal/kafka-routing.md.
 
 // routingKey selects brokers.
 type routingKey uint64
 
 func newRoutingKey(text string) routingKey { return routingKey(xxh3.HashString(text)) }
 
-// getRoutingKey is the same on all connections of a client, so that it gets the same brokers from every member.
-// Behind a NAT or a proxy, its address is not. Members of release v0.3.0 use the address, so all do while one may run.
-func (c *connection) getRoutingKey(received *request) routingKey {
-	if c.routesByAddress() {
-		return newRoutingKey(c.clientHost + " " + received.clientID)
-	}
+// getClientKey is the same on all connections of a client.
+func getClientKey(received *request) routingKey {
 	return newRoutingKey(received.grant.GetTokenName() + " " + received.clientID)
 }
 
-func (s *server) routesByAddress() bool {
-	return s.RoutesByAddress || s.Store.GetFeatureLevel() < wire.FeatureLevel4
+// getRoutingKey may wait for the check of a broker. Members of release v0.3.0 always use the address, so all do while one may run.
+func (c *connection) getRoutingKey(received *request) routingKey {
+	if key := getClientKey(received); c.Store.GetFeatureLevel() >= wire.FeatureLevel4 && !c.isKeyShared(key) {
+		return key
+	}
+	return newRoutingKey(c.clientHost + " " + received.clientID)
 }
 
-// sharedKeyDetector finds a routing key that many hosts use. It is safe for concurrent use.
-type sharedKeyDetector struct {
+// isKeyShared returns the statement of the gateway that key selects.
+func (s *server) isKeyShared(key routingKey) bool {
+	for {
+		switch gateways := s.topology.getTopology().selectGateways(key); {
+		case len(gateways) == 0:
+			return false
+		case gateways[0].name == s.Name:
+			return slices.Contains(s.SharedKeys.ListKeys(), uint64(key))
+		case s.topology.checkBrokers(gateways[:1], s.Name):
+			return slices.Contains(s.topology.getSharedKeys(gateways[0]), uint64(key))
+		}
+	}
+}
+
+// SharedKeyDetector finds the client keys that many hosts use. It is safe for concurrent use, and the zero value is ready.
+type SharedKeyDetector struct {
 	mutex      sync.Mutex
 	hostsByKey *lru.Cache[routingKey, []string]
+	// sharedKeys is replaced instead of changed. A key that leaves it is found again once its hosts have returned.
+	sharedKeys []uint64
 }
 
-// addHost returns true once for a key, when it reaches maxHostsPerKey.
-func (d *sharedKeyDetector) addHost(key routingKey, host string) bool {
+// ListKeys returns the shared keys, which the caller must not change.
+func (d *SharedKeyDetector) ListKeys() []uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.sharedKeys
+}
+
+// addHost returns true if key has thereby reached minSharingHosts.
+func (d *SharedKeyDetector) addHost(key routingKey, host string) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.hostsByKey == nil {
 		d.hostsByKey, _ = lru.New[routingKey, []string](maxTrackedClients) // The size is positive.
 	}
 	hosts, _ := d.hostsByKey.Get(key)
-	if len(hosts) == maxHostsPerKey || slices.Contains(hosts, host) {
+	if slices.Contains(hosts, host) || slices.Contains(d.sharedKeys, uint64(key)) {
 		return false
 	}
-	d.hostsByKey.Add(key, append(hosts, host))
-	return len(hosts)+1 == maxHostsPerKey
+	if len(hosts)+1 < minSharingHosts {
+		d.hostsByKey.Add(key, append(hosts, host))
+		return false
+	}
+	d.hostsByKey.Remove(key)
+	d.sharedKeys = slices.Concat(d.sharedKeys[max(len(d.sharedKeys)+1-maxSharedKeys, 0):], []uint64{uint64(key)})
+	return true
 }
 
-func (c *connection) warnOfSharedKey(received *request) {
-	if c.sharedKeys.addHost(c.getRoutingKey(received), c.clientHost) {
-		c.Logger.Warn("Kafka clients on many hosts have one client.id, so one gateway and one follower serve them all; "+
-			"give each its own client.id, or start all gateways and followers with --kafka-route-by-address",
-			"client_id", received.clientID, "host_count", maxHostsPerKey)
+// recordHost runs on the receiver. A client need not load its metadata from its gateway, so its Produce and Fetch count too.
+func (c *connection) recordHost(received *request) {
+	if c.isHostRecorded || received.key != kmsg.Metadata && received.key != kmsg.Produce && received.key != kmsg.Fetch {
+		return
+	}
+	c.isHostRecorded = true
+	if c.SharedKeys.addHost(getClientKey(received), c.clientHost) {
+		c.Logger.Info("Kafka clients on many hosts have one client.id, so their IP addresses also select their gateways and followers; "+
+			"behind a NAT or proxies, give each its own client.id", "client_id", received.clientID, "host_count", minSharingHosts)
 	}
 }

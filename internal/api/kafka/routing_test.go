@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"github.com/quorlog/quorlog/internal/api/metrics"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -27,6 +29,9 @@ func newRoutingMembers(configure func(*Config)) map[string]*connection {
 		config.CheckConsumer = func(_ context.Context, address string, key uint64) (bool, error) {
 			return connections[address].Consumers.IsConsumerMissing(key), nil
 		}
+		config.InspectBroker = func(_ context.Context, address string) (BrokerState, error) {
+			return BrokerState{HasLeader: true, SharedKeys: connections[address].SharedKeys.ListKeys()}, nil
+		}
 		configure(&config)
 		connections[member.Name] = &connection{server: newServer(config), clientHost: fmt.Sprint("10.0.0.", index)}
 	}
@@ -42,10 +47,9 @@ func listDistinctBrokers(connections map[string]*connection, received *request) 
 	return sortDistinct(answers)
 }
 
-func TestMembersThatSeeDifferentAddressesAgreeUnlessTheyRouteByAddress(t *testing.T) {
+func TestMembersThatSeeDifferentAddressesAgreeFromLevel4(t *testing.T) {
 	for name, configure := range map[string]func(*Config){
 		"default": func(*Config) {},
-		"flag":    func(config *Config) { config.RoutesByAddress = true },
 		"level 3": func(config *Config) {
 			config.Store.GetFeatureLevel = func() wire.FeatureLevel { return wire.FeatureLevel3 }
 		},
@@ -57,12 +61,48 @@ func TestMembersThatSeeDifferentAddressesAgreeUnlessTheyRouteByAddress(t *testin
 }
 
 func TestKeyOfManyHostsIsReportedOnce(t *testing.T) {
-	var detector sharedKeyDetector
-	for index := range 4 * maxHostsPerKey {
-		if isReported := detector.addHost(1, fmt.Sprint(index/2)); isReported != (index == 2*(maxHostsPerKey-1)) {
-			t.Errorf("request %d has isReported=%t", index, isReported)
+	var detector SharedKeyDetector
+	for key := range routingKey(maxSharedKeys + 1) {
+		for index := range 4 * minSharingHosts {
+			if isReported := detector.addHost(key, fmt.Sprint(index/2)); isReported != (index == 2*(minSharingHosts-1)) {
+				t.Fatalf("request %d of key %d has isReported=%t", index, key, isReported)
+			}
 		}
 	}
+	if keys := detector.ListKeys(); len(keys) != maxSharedKeys || keys[0] != 1 {
+		t.Errorf("the shared keys are %v, expected the last %d", keys, maxSharedKeys)
+	}
+}
+
+func TestMembersSpreadAKeyOnceItsGatewayHasSeenManyHosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connections, received := newRoutingMembers(func(*Config) {}), &request{key: kmsg.Produce, clientID: "rdkafka"}
+		connectHosts := func(member *connection) {
+			for index := range minSharingHosts {
+				(&connection{server: member.server, clientHost: fmt.Sprint("10.1.0.", index)}).recordHost(received)
+			}
+			time.Sleep(brokerCheckLifetime + time.Second)
+		}
+		countAnswers := func() int {
+			var answers []string
+			for index := range 20 {
+				for _, current := range connections {
+					current.clientHost = fmt.Sprint("10.1.0.", index)
+				}
+				if answers = append(answers, listDistinctBrokers(connections, received)...); len(answers) != index+1 {
+					t.Fatalf("the members disagree about host %d: %v", index, answers[index:])
+				}
+			}
+			return len(sortDistinct(answers))
+		}
+		brokers := connections["gateway-1"].selectClientBrokers(received)
+		if connectHosts(connections[brokers[1].name]); countAnswers() != 1 {
+			t.Error("the hosts that another gateway has seen have changed the key")
+		}
+		if connectHosts(connections[brokers[0].name]); countAnswers() < 10 {
+			t.Errorf("20 hosts get %d distinct answers, expected at least 10", countAnswers())
+		}
+	})
 }
 
 func TestAllMembersBypassTheFollowerOfAConsumerThatDoesNotArrive(t *testing.T) {
@@ -101,7 +141,7 @@ func TestGatewayStandsInForTheLastFollowerAfterItsFailure(t *testing.T) {
 	members := append(listMembers(service.RoleGateway, 2), listMembers(service.RoleFollower, 1)...)
 	members[2].State = service.Dead
 	gateway := newRoutingMembers(func(config *Config) {
-		config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
+		config.Backend.Inspector, config.InspectBroker = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}, nil
 	})["gateway-1"]
 	for quirks, expectedCount := range map[quirkSet]int{0: 2, quirkStaysWithReplica: 3} {
 		response, _ := gateway.describeBrokers(&request{quirks: quirks})

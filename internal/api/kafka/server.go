@@ -37,9 +37,8 @@ type Config struct {
 	// Consumers is this member's tracker. CheckConsumer, unless nil, calls IsConsumerMissing on that of the member at a native address.
 	Consumers     *ConsumerTracker
 	CheckConsumer func(ctx context.Context, address string, key uint64) (isMissing bool, err error)
-	// RoutesByAddress also spreads clients with one client.id over the members. It is off by default, because members that see different
-	// addresses move a client at each refresh of its metadata. Turn it on if none do. See journal/kafka-routing.md.
-	RoutesByAddress bool
+	// SharedKeys, unless nil, is the source of this member's BrokerState.SharedKeys.
+	SharedKeys *SharedKeyDetector
 }
 
 type server struct {
@@ -53,7 +52,6 @@ type server struct {
 	topicList         *topicList
 	savedTimeSearches *lru.Cache[timeSearchKey, timeSearchProgress]
 	bypassVerdicts    *lru.Cache[routingKey, bypassVerdict]
-	sharedKeys        sharedKeyDetector
 	// acknowledgedEnds has, by producerRun.idPrefix, the endSequence of the last split batch that any connection has acknowledged.
 	acknowledgedEnds *lru.Cache[string, kafkastate.Sequence]
 	// comparisonMemory covers the reads of compareResends. It is apart from ClientMemory, which the batches that wait for those reads can fill.
@@ -67,7 +65,7 @@ func newServer(config Config) *server {
 	s.acknowledgedEnds, _ = lru.New[string, kafkastate.Sequence](maxAcknowledgedEnds)
 	s.comparisonMemory = &budget.Budget{Limit: config.Backend.Resources.ClientMemory.Limit / comparisonMemoryDivisor, Granularity: budget.UnreservedBytes, EvictionAge: overloadTimeout}
 	s.topology.inspectBroker = config.InspectBroker
-	s.Losses = cmp.Or(s.Losses, new(LossReport))
+	s.Losses, s.SharedKeys = cmp.Or(s.Losses, new(LossReport)), cmp.Or(s.SharedKeys, new(SharedKeyDetector))
 	s.refusalLog.logger, s.refusalLog.byKind = config.Logger, map[[2]string]*refusalLogState{}
 	s.partitionEnds.finder = config.Backend.PartitionEndFinder
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{

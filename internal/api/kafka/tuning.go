@@ -141,8 +141,11 @@ const (
 	bypassVerdictLifetime = time.Second
 	// maxTrackedClients bounds each table of routing keys.
 	maxTrackedClients = 4096
-	// maxHostsPerKey is the number of hosts with one routing key from which a member warns.
-	maxHostsPerKey = 32
+	// minSharingHosts is the number of hosts with one client key from which their addresses spread them.
+	// It exceeds the addresses that a member sees for one client behind a load balancer.
+	minSharingHosts = 8
+	// maxSharedKeys bounds a BrokerState.
+	maxSharedKeys = 256
 )
 
 // Checks of the brokers that metadata names.

@@ -104,7 +104,11 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	case clientproto.KindElectionEvents:
 		c.sendDocument(request.ID, backend.ListElectionEvents())
 	case clientproto.KindDiscover:
-		c.sendDocument(request.ID, c.server.discovery.getSample(backend.Inspector))
+		discovery := c.server.discovery.getSample(backend.Inspector)
+		if backend.ListSharedKafkaKeys != nil {
+			discovery.SharedKafkaKeys = backend.ListSharedKafkaKeys()
+		}
+		c.sendDocument(request.ID, discovery)
 	case clientproto.KindCheckKafkaConsumer:
 		c.sendDocument(request.ID, backend.IsKafkaConsumerMissing != nil && backend.IsKafkaConsumerMissing(request.RoutingKey))
 	case clientproto.KindPing:

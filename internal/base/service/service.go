@@ -37,6 +37,8 @@ type Backend struct {
 	GetGatewayHealth func() GatewayHealth
 	// IsKafkaConsumerMissing answers another member that selects the brokers of a Kafka client. It does not block, and may be nil.
 	IsKafkaConsumerMissing func(routingKey uint64) bool
+	// ListSharedKafkaKeys does too, with the routing keys that many hosts use. It may be nil.
+	ListSharedKafkaKeys func() []uint64
 	// HTTPConnections and KafkaConnections may be nil.
 	HTTPConnections, KafkaConnections *ConnectionCounter
 	// Authenticator is nil on a member without credentials.

@@ -88,4 +88,6 @@ type Discovery struct {
 	// Voters replaces Assignments for members of wire version 3. It is empty from feature level 4 on,
 	// because clients of that version refuse a server if most addresses differ from those that they knew.
 	Voters []service.Endpoint `json:"voters,omitempty"`
+	// SharedKafkaKeys has the routing keys with which Kafka clients on many hosts have reached the member.
+	SharedKafkaKeys []uint64 `json:"shared_kafka_keys,omitempty"`
 }

@@ -30,8 +30,6 @@ type Config struct {
 	KafkaListenAddress string
 	// KafkaAdvertiseAddress, unless empty, is where those clients reach it.
 	KafkaAdvertiseAddress string
-	// KafkaRoutesByAddress is kafkaapi.Config.RoutesByAddress.
-	KafkaRoutesByAddress bool
 	// CredentialsDirectory is empty on a member without TLS and tokens, which must listen on loopback.
 	CredentialsDirectory string
 	// ReloadSignals requests that CredentialsDirectory be read again.

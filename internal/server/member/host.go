@@ -33,10 +33,11 @@ type Host struct {
 	// HTTPURL is where clients reach the HTTP API.
 	HTTPURL string
 
-	startTime   time.Time
-	sockets     *sockets
-	gossip      gossipSwitch
-	kafkaLosses kafkaapi.LossReport
+	startTime       time.Time
+	sockets         *sockets
+	gossip          gossipSwitch
+	kafkaLosses     kafkaapi.LossReport
+	kafkaSharedKeys kafkaapi.SharedKeyDetector
 	// log is nil before NewFeed.
 	log           *feed.Log
 	surveyWarning sync.Once

@@ -17,8 +17,6 @@ func (c Config) validateKafka() error {
 	switch {
 	case c.KafkaListenAddress == "" && c.KafkaAdvertiseAddress != "":
 		return errors.New("--kafka-advertise needs --kafka-listen")
-	case c.KafkaListenAddress == "" && c.KafkaRoutesByAddress:
-		return errors.New("--kafka-route-by-address needs --kafka-listen")
 	case c.KafkaListenAddress == "":
 		return nil
 	case c.Role == service.RoleVoter:
@@ -58,7 +56,7 @@ func (h *Host) serveKafka(ctx context.Context, backend service.Backend, consumer
 			Name: h.Config.Name, Role: h.Config.Role, Backend: backend, Logger: h.Config.Logger, Registry: h.Metrics,
 			Store: kafkastate.Store{State: h.State, GetFeatureLevel: h.Identity.FeatureLevel}, InspectBroker: h.inspectBroker,
 			Losses:    &h.kafkaLosses,
-			Consumers: consumers, CheckConsumer: h.checkKafkaConsumer, RoutesByAddress: h.Config.KafkaRoutesByAddress,
+			Consumers: consumers, CheckConsumer: h.checkKafkaConsumer, SharedKeys: &h.kafkaSharedKeys,
 		})
 	}
 }
@@ -74,5 +72,5 @@ func (h *Host) inspectBroker(ctx context.Context, address string) (kafkaapi.Brok
 	if errors.Is(err, transport.ErrClusterMismatch) {
 		return kafkaapi.BrokerState{IsInOtherCluster: true}, nil
 	}
-	return kafkaapi.BrokerState{HasLeader: discovery.Origin != nil}, err
+	return kafkaapi.BrokerState{HasLeader: discovery.Origin != nil, SharedKeys: discovery.SharedKafkaKeys}, err
 }

@@ -50,7 +50,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 		h.Metrics.RegisterTokens(h.Identity.Authenticator)
 	}
 	backend, kafkaConsumers := h.newBackend(role), kafkaapi.NewConsumerTracker(h.Config.Role)
-	backend.IsKafkaConsumerMissing = kafkaConsumers.IsConsumerMissing
+	backend.IsKafkaConsumerMissing, backend.ListSharedKafkaKeys = kafkaConsumers.IsConsumerMissing, h.kafkaSharedKeys.ListKeys
 	h.Metrics.RegisterStatus(backend.Inspector)
 	h.Metrics.InstrumentReads(backend.ReadSupport, backend.Resources.ClientMemory)
 	h.Metrics.RegisterConnectionLimit(budget.ClientDescriptors)

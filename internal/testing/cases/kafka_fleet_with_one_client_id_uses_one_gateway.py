@@ -1,0 +1,55 @@
+#!/usr/bin/env -S python3 -B
+"""Steps: 48 hosts with one client.id, as with a library's default, each load metadata from one of 6 gateways and connect to the leader that it names.
+They repeat that, as clients do every 5 minutes. The gateway to which the ID leads is then restarted.
+Expected: no gateway serves over half of the hosts, and all gateways name the same one for a host. With CONTROL=1, each host has its own client.id."""
+import collections
+import socket
+import struct
+
+from harness import IS_CONTROL, KAFKA_PORT, allocate_ip, expect, poll_until, run_case, stop_members, wait_until
+from lib_kafka import create_cluster
+
+HOST_COUNT, METADATA_API_KEY, METADATA_VERSION = 48, 3, 1
+
+
+def find_leader_ip(broker_ip, host_ip):
+    """Send a Metadata without topics, whose first broker is the client's gateway."""
+    client_id = (host_ip if IS_CONTROL else "rdkafka").encode()
+    request = struct.pack(">hhih", METADATA_API_KEY, METADATA_VERSION, 1, len(client_id)) + client_id + struct.pack(">i", 0)
+    with socket.create_connection((broker_ip, KAFKA_PORT), 10, (host_ip, 0)) as connection, connection.makefile("rb") as reader:
+        connection.sendall(struct.pack(">i", len(request)) + request)
+        response = reader.read(struct.unpack(">i", reader.read(4))[0])
+    return response[14:14 + struct.unpack(">h", response[12:14])[0]].decode()
+
+
+def expect_spread(gateways, host_ips, context):
+    host_counts = collections.Counter()
+
+    def is_spread():
+        host_counts.clear()
+        for index, host_ip in enumerate(host_ips):
+            leader_ip = find_leader_ip(gateways[index % len(gateways)].ip, host_ip)
+            find_leader_ip(leader_ip, host_ip)
+            host_counts[leader_ip] += 1
+        return max(host_counts.values()) <= HOST_COUNT / 2
+
+    def count_disagreements():
+        return sum(len({find_leader_ip(gateway.ip, host_ip) for gateway in gateways}) > 1 for host_ip in host_ips)
+    expect(poll_until(lambda: is_spread() and not count_disagreements(), 15, 1),
+           f"{context}, the gateways serve {sorted(host_counts.values())} hosts, and disagree about {count_disagreements()}")
+    return sorted(host_counts.values())
+
+
+def check_fleet_is_spread():
+    cluster, host_ips = create_cluster(gateway_count=6).start_until_ready(), [allocate_ip() for _ in range(HOST_COUNT)]
+    gateways = cluster.gateways
+    wait_until(lambda: all(gateway.get_status().get("feature_level", 0) >= 4 for gateway in gateways), "feature level 4")
+    first_ip = wait_until(lambda: len(ips := {find_leader_ip(gateway.ip, host_ips[0]) for gateway in gateways}) == 1 and ips.pop(), "one view of gossip")
+    expect_spread(gateways, host_ips, "at the start")
+    stop_members([restarted := next(gateway for gateway in gateways if gateway.ip == first_ip)])
+    restarted.start_process()
+    wait_until(restarted.is_ready, f"{restarted.name} to be ready")
+    return f"the gateways serve {expect_spread(gateways, host_ips, 'after the restart')} hosts"
+
+
+run_case(check_fleet_is_spread)
