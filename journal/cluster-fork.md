@@ -27,5 +27,5 @@ A recovery without a verified voter already needs the answers of all voters, and
 - A voter refuses while it is verified, and not merely while it has a leader. Otherwise every election would be an opportunity to fork production by mistake.
 - The CLI follows `--voters` of the copies. The usual report follows gossip and the assignments, which in a copy lead to production, and it prefers a ready voter to its namesake.
 - A majority must have a log without known loss. The others may be empty, and join as wiped voters.
-- The rewrite of the headers is in place, so a backup that is made of hard links to the segments changes with them. Accepting an ancestor's ID in the headers would have avoided that,
+- The rewrite of the headers is in place, so a backup that was made of hard links to the segments changed with them, until [the audit](audit-of-restore.md) had such segments copied first. Accepting an ancestor's ID in the headers would have avoided that,
   but needs the lineage in recovery, `verify` and `restore`.

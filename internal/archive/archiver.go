@@ -31,6 +31,8 @@ type Voter interface {
 	// ListState reads this voter's copy of the replicated state, and WriteState goes to the leader.
 	ListState(prefix string) []service.StateEntry
 	WriteState(ctx context.Context, write service.StateWrite) (event.Index, error)
+	// RequestStateCheckpoint makes the next start begin with the current state. It does not wait for the write.
+	RequestStateCheckpoint()
 
 	// GetBase describes the log before the first batch on the disk.
 	GetBase() event.LogPosition

@@ -37,17 +37,30 @@ type Lineage struct {
 	// ForkOffset is the end of the events that came from the parent.
 	ForkOffset event.Offset
 	Purpose    Purpose
+	// EarlierSuccessorIDs had replaced the parent, directly or not. With PurposeSupersede, this cluster supersedes them too.
+	EarlierSuccessorIDs []event.ClusterID
+}
+
+// ListSupersededIDs returns the clusters that must refuse appends once this one runs.
+func (l Lineage) ListSupersededIDs() []event.ClusterID {
+	if l.Purpose != PurposeSupersede {
+		return nil
+	}
+	return append([]event.ClusterID{l.ParentID}, l.EarlierSuccessorIDs...)
 }
 
 // BuildWrite returns the write that stores l in the replicated state. Its value is:
 //
-//	version u8 | cluster ID | parent ID | fork offset uvarint | purpose bytes
+//	version u8 | cluster ID | parent ID | fork offset uvarint | purpose bytes | each earlier successor's ID
 func (l Lineage) BuildWrite() service.StateWrite {
 	encoder := wire.Encoder{Buffer: []byte{lineageVersion}}
 	l.ClusterID.Encode(&encoder)
 	l.ParentID.Encode(&encoder)
 	encoder.PutUvarint(uint64(l.ForkOffset))
 	encoder.PutString(string(l.Purpose))
+	for _, successorID := range l.EarlierSuccessorIDs {
+		successorID.Encode(&encoder)
+	}
 	return service.StateWrite{Key: lineageKey, Value: encoder.Buffer}
 }
 
@@ -57,6 +70,9 @@ func decodeLineage(value []byte) (Lineage, error) {
 	decoded := Lineage{
 		ClusterID: event.DecodeClusterID(decoder), ParentID: event.DecodeClusterID(decoder),
 		ForkOffset: event.Offset(decoder.ReadUvarint()), Purpose: Purpose(decoder.ReadString()),
+	}
+	for range decoder.Len() / len(event.ClusterID{}) {
+		decoded.EarlierSuccessorIDs = append(decoded.EarlierSuccessorIDs, event.DecodeClusterID(decoder))
 	}
 	return decoded, decoder.Finish()
 }
@@ -75,9 +91,11 @@ func (a *Archiver) getLineage(clusterID event.ClusterID) (_ Lineage, exists bool
 func (a *Archiver) announceLineage(ctx context.Context) error {
 	clusterID := a.voter.GetClusterID()
 	lineage, exists := a.getLineage(clusterID)
-	if exists && lineage.Purpose == PurposeSupersede && !a.isSuccessionAnnounced.Load() {
-		if err := a.newWriter(clusterID).RecordSuccession(ctx, lineage.ParentID); err != nil {
-			return fmt.Errorf("this cluster cannot tell cluster %s that it is superseded: %w", lineage.ParentID, err)
+	if supersededIDs := lineage.ListSupersededIDs(); exists && supersededIDs != nil && !a.isSuccessionAnnounced.Load() {
+		for _, supersededID := range supersededIDs {
+			if err := a.newWriter(clusterID).RecordSuccession(ctx, supersededID); err != nil {
+				return fmt.Errorf("this cluster cannot tell cluster %s that it is superseded: %w", supersededID, err)
+			}
 		}
 		a.isSuccessionAnnounced.Store(true)
 	}
@@ -119,7 +137,7 @@ func (a *Archiver) CheckNewCluster(ctx context.Context, restoredTail []event.Bat
 func (a *Archiver) CheckSuccessor(ctx context.Context, lineage Lineage) error {
 	switch lineage.Purpose {
 	case PurposeSupersede:
-		return a.reader.CheckClusterStopped(ctx, lineage.ParentID)
+		return a.reader.checkSupersededClusters(ctx, lineage.ListSupersededIDs())
 	case PurposeRehearsal:
 		return nil
 	}

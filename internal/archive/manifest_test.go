@@ -55,6 +55,7 @@ func requireErrorText(t *testing.T, err error, expected string) {
 func TestFirstManifestNeedsAStoreThatAMajorityShares(t *testing.T) {
 	store := &memoryStore{}
 	requireErrorText(t, newTestArchiver(store, &memoryVoter{}, "a", "a", "b", "c").probeArchive(t.Context(), Record{}), "b, c have not written")
+	requireErrorText(t, newTestArchiver(store, &memoryVoter{}, "a", "a", "b", "c").updateManifest(t.Context()), "b, c have not written")
 	if _, err := readTestManifest(t, store, testClusterID); !errors.Is(err, ErrDamaged) {
 		t.Errorf("in the directory of one voter, ReadManifest returned %v", err)
 	}
@@ -179,6 +180,9 @@ func TestSupersededParentRefusesAppendsUntilItIsResumed(t *testing.T) {
 		requireErrorText(t, parent.GetAppendRefusal(), "--superseded-by "+successorID.String())
 
 		// The replicated state keeps the refusal without the archive.
+		if count := parentVoter.checkpointCount.Load(); count != 1 {
+			t.Errorf("the parent requested %d checkpoints, expected 1", count)
+		}
 		stopParent()
 		restarted := newTestArchiver(&memoryStore{}, parentVoter, "a", "a")
 		if restarted.FindSuccessors(t.Context(), testClusterID); !errors.Is(restarted.GetAppendRefusal(), problem.Superseded) {
@@ -196,7 +200,44 @@ func TestSupersededParentRefusesAppendsUntilItIsResumed(t *testing.T) {
 	})
 }
 
+func TestOnlyTheLastSuccessorAcceptsAppends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, lineage := &memoryStore{}, Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}
+		first, stopFirst := startLeader(t, store, newRestoredVoter(lineage), successorID)
+		checker := newTestArchiver(store, &memoryVoter{}, "a", "a")
+		requireErrorText(t, checker.CheckSuccessor(t.Context(), lineage), successorID.String()+" has already superseded")
+		lineage.EarlierSuccessorIDs = []event.ClusterID{successorID}
+		requireErrorText(t, checker.CheckSuccessor(t.Context(), lineage), "that cluster is running")
+		stopFirst()
+		segmenttest.RequireNoError(t, checker.CheckSuccessor(t.Context(), lineage))
+		second, _ := startLeader(t, store, newRestoredVoter(lineage), event.ClusterID{3})
+		first.FindSuccessors(t.Context(), successorID)
+		requireErrorText(t, first.GetAppendRefusal(), event.ClusterID{3}.String())
+		segmenttest.RequireNoError(t, second.GetAppendRefusal())
+	})
+}
+
+func TestSupersedingForkHasAllThatTheArchiveShows(t *testing.T) {
+	archiver, _, _, objects := buildRecordedArchive(t, 3)
+	last := objects[len(objects)-1]
+	lineage := Lineage{ParentID: testClusterID, ForkOffset: last.End.EndOffset, Purpose: PurposeSupersede}
+	writeManifest := func(commitEndOffset event.Offset) {
+		manifest := Manifest{LastObject: NewManifestObject(last), CommitEndOffset: commitEndOffset}
+		segmenttest.RequireNoError(t, archiver.newWriter(testClusterID).WriteManifest(t.Context(), manifest))
+	}
+	for range 2 { // An archive of an earlier release has no manifest.
+		segmenttest.RequireNoError(t, archiver.CheckForkEnd(t.Context(), lineage, last.End.Index))
+		requireErrorText(t, archiver.CheckForkEnd(t.Context(), lineage, last.End.Index-1), "quorlog restore")
+		writeManifest(last.End.EndOffset)
+	}
+	writeManifest(last.End.EndOffset + 1)
+	requireErrorText(t, archiver.CheckForkEnd(t.Context(), lineage, last.End.Index), "quorlog restore")
+	lineage.Purpose = PurposeRehearsal
+	segmenttest.RequireNoError(t, archiver.CheckForkEnd(t.Context(), lineage, 0))
+}
+
 func FuzzDecodeLineage(f *testing.F) {
+	f.Add(Lineage{ParentID: testClusterID, EarlierSuccessorIDs: []event.ClusterID{successorID}}.BuildWrite().Value)
 	f.Add(Lineage{ParentID: testClusterID, ForkOffset: 7, Purpose: PurposeSupersede}.BuildWrite().Value)
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if decoded, err := decodeLineage(value); err == nil && string(decoded.BuildWrite().Value) != string(value) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,7 +30,8 @@ type memoryVoter struct {
 	clusterID  *event.ClusterID
 	leadership service.Leadership
 	// isUpgrading selects feature level 3.
-	isUpgrading bool
+	isUpgrading     bool
+	checkpointCount atomic.Int32
 }
 
 func (v *memoryVoter) GetClusterID() event.ClusterID        { return *cmp.Or(v.clusterID, &testClusterID) }
@@ -38,6 +40,8 @@ func (v *memoryVoter) GetLeadership() service.Leadership    { return v.leadershi
 func (v *memoryVoter) FindMissingPrefix() event.Index       { return v.missingIndex }
 func (v *memoryVoter) GetBase() event.LogPosition           { return v.base }
 func (v *memoryVoter) SelectPrefix(event.Index) event.Index { return v.removableIndex }
+
+func (v *memoryVoter) RequestStateCheckpoint() { v.checkpointCount.Add(1) }
 
 func (v *memoryVoter) GetFeatureLevel() wire.FeatureLevel {
 	if v.isUpgrading {

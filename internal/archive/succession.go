@@ -132,8 +132,13 @@ func (a *Archiver) runSuccessorSearch(ctx context.Context) {
 }
 
 // runSuccessorRecording follows the replicated state, and adds what this voter has found in the archive.
+// It has each change checkpointed, because a voter that was killed may lead before it has replayed its log.
 func (a *Archiver) runSuccessorRecording(ctx context.Context) {
-	for notify.Sleep(ctx, statePollInterval) {
+	for saved := fmt.Sprint([]string(nil), []string(nil)); notify.Sleep(ctx, statePollInterval); {
+		if recorded := fmt.Sprint(a.listRecordedSuccessors()); recorded != saved {
+			saved = recorded
+			a.voter.RequestStateCheckpoint()
+		}
 		if _, unrecordedIDs := a.updateRefusal(); len(unrecordedIDs) > 0 && a.voter.GetLeadership().HasQuorum {
 			key := a.getSuccessorKey(unrecordedIDs[0])
 			// The condition keeps an override. After any error, the next iteration repeats the write if it is still needed.

@@ -174,6 +174,7 @@ func planFork(report clusterReport) (*service.Fork, error) {
 	var hash [16]byte
 	rand.Read(hash[:])
 	order.ClusterID, order.EndOffset = event.NewClusterID(hash, event.LogPosition{Index: newest.LastIndex}).String(), newest.EndOffset
+	order.LastIndex = newest.LastIndex
 	return order, nil
 }
 

@@ -16,6 +16,8 @@ type Fork struct {
 	ClusterID string `json:"cluster_id"`
 	// EndOffset is the end of the events that come from the parent.
 	EndOffset event.Offset `json:"end_offset"`
+	// LastIndex is the last batch that does. Only ActionCheckFork needs it.
+	LastIndex event.Index `json:"last_index"`
 	// Purpose is an archive.Purpose.
 	Purpose string `json:"purpose,omitempty"`
 	// Voters has the advertised addresses, sorted by name.

@@ -148,7 +148,7 @@ func (s *stateFiles) openFile(fileSystem vfs.FS, path string) error {
 
 // openOrCreateFile opens path for writing, with at least size bytes allocated.
 func openOrCreateFile(fileSystem vfs.FS, path string, size int64) (vfs.File, error) {
-	file, err := fileSystem.OpenReadWrite(path)
+	file, err := vfs.OpenUnshared(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = fileSystem.Create(path)
 	}

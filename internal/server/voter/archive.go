@@ -123,6 +123,8 @@ func (t *tieredLog) ListState(prefix string) []service.StateEntry {
 	return entries
 }
 
+func (t *tieredLog) RequestStateCheckpoint() { t.consensus.state.RequestCheckpoint() }
+
 func (t *tieredLog) WriteState(ctx context.Context, write service.StateWrite) (event.Index, error) {
 	return t.host.State.WriteState(ctx, write)
 }

@@ -168,7 +168,7 @@ func (f *forker) checkOrder(order service.Fork) (archive.Lineage, error) {
 	return lineage, err
 }
 
-// checkParent keeps a wrong --supersede from stopping a parent that runs.
+// checkParent keeps a wrong --supersede from stopping a parent that runs, or from dropping its later batches.
 func (f *forker) checkParent(ctx context.Context, order service.Fork, lineage archive.Lineage) error {
 	c := f.consensus
 	if lineage.Purpose == archive.PurposeSupersede {
@@ -182,7 +182,10 @@ func (f *forker) checkParent(ctx context.Context, order service.Fork, lineage ar
 	if c.tieredLog.archiver == nil {
 		return nil
 	}
-	return c.tieredLog.archiver.CheckSuccessor(ctx, lineage)
+	if err := c.tieredLog.archiver.CheckSuccessor(ctx, lineage); err != nil {
+		return err
+	}
+	return c.tieredLog.archiver.CheckForkEnd(ctx, lineage, order.LastIndex)
 }
 
 func buildLineage(order service.Fork) (archive.Lineage, error) {

@@ -46,6 +46,8 @@ type LogFacts struct {
 	// IncompleteReason, unless empty, says why the log lacks an unknown number of batches, and UnprovenReason why it may.
 	IncompleteReason string `json:"incomplete_reason,omitempty"`
 	UnprovenReason   string `json:"unproven_reason,omitempty"`
+	// InheritedDamage, unless empty, is the first damage of the backup from which this one was made.
+	InheritedDamage string `json:"inherited_damage,omitempty"`
 }
 
 // File describes one regular file.

@@ -32,6 +32,11 @@ func TestOnlyACopyOrDamageChangesTheVerdict(t *testing.T) {
 	requireNoError(t, os.Rename(original, renamed))
 	expectVerdict(t, renamed, id, Matches)
 
+	linked := t.TempDir()
+	requireNoError(t, os.Link(filepath.Join(renamed, FileName), filepath.Join(linked, FileName)))
+	expectVerdict(t, linked, id, Copied)
+	expectVerdict(t, renamed, id, Matches)
+
 	requireNoError(t, os.CopyFS(duplicate, os.DirFS(renamed)))
 	expectVerdict(t, duplicate, id, Copied)
 	requireNoError(t, Write(duplicate, id))

@@ -24,13 +24,18 @@ func RelabelLog(fileSystem vfs.FS, path string, parentID, clusterID event.Cluste
 		if stored.clusterID != parentID && stored.clusterID != clusterID {
 			continue
 		}
-		file, err := fileSystem.OpenReadWrite(logDirectory.getSegmentPath(segment))
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(vfs.WriteAndSync(file, appendHeader(nil, clusterID, stored.salt), 0), file.Close()); err != nil {
+		if err := logDirectory.replaceHeader(segment, appendHeader(nil, clusterID, stored.salt)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// replaceHeader copies a segment that has a second hard link, which belongs to a backup or to the original.
+func (d directory) replaceHeader(segment descriptor, header []byte) error {
+	file, err := vfs.OpenUnshared(d.fileSystem, d.getSegmentPath(segment))
+	if err != nil {
+		return err
+	}
+	return errors.Join(vfs.WriteAndSync(file, header, 0), file.Close())
 }

@@ -39,6 +39,44 @@ func WriteFile(fileSystem FS, path string, contents []byte) error {
 	return errors.Join(err, file.Close())
 }
 
+// OpenUnshared is FS.OpenReadWrite for a file that no handle has open. If the file has a second hard link, as after `cp -al`,
+// it durably replaces path with a copy first, so that no write changes the other directory.
+func OpenUnshared(fileSystem FS, path string) (File, error) {
+	file, err := fileSystem.OpenReadWrite(path)
+	if err != nil {
+		return nil, err
+	}
+	linkCount, err := file.CountLinks()
+	if err == nil && linkCount <= 1 {
+		return file, nil
+	}
+	if err == nil {
+		err = replaceWithCopy(fileSystem, path, file)
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	return fileSystem.OpenReadWrite(path)
+}
+
+func replaceWithCopy(fileSystem FS, path string, source File) error {
+	size, err := source.Size()
+	if err != nil {
+		return err
+	}
+	output, err := fileSystem.Create(path + TemporarySuffix)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(io.NewOffsetWriter(output, 0), io.NewSectionReader(source, 0, size)); err == nil {
+		err = SyncAndDropCache(output)
+	}
+	if err = errors.Join(err, output.Close()); err != nil {
+		return errors.Join(err, fileSystem.Remove(path+TemporarySuffix))
+	}
+	return RenameDurably(fileSystem, path+TemporarySuffix, path)
+}
+
 // WriteAndSync writes data at offset and makes the file durable.
 func WriteAndSync(file File, data []byte, offset int64) error {
 	if _, err := file.WriteAt(data, offset); err != nil {

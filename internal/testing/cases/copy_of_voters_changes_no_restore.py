@@ -1,8 +1,9 @@
 #!/usr/bin/env -S python3 -B
 """Steps: voter-5 stops at offset 10, and the others archive 30 more events. A copy of all five directories then runs at other addresses,
-by mistake with the original's --archive. It gets appends, is restarted, and gets more. The operator restores the original from the archive.
+by mistake with the original's --archive. It gets appends, and more after each of two restarts, the last with two empty voters. The operator restores the original from the archive.
 Expected: the copy acknowledges nothing and writes nothing to the archive, and the restored log ends at offset 40."""
 import json
+import shutil
 import signal
 from pathlib import Path
 
@@ -22,7 +23,9 @@ def check_restore_ends_with_original():
     stop_members(production.voters[:4])
     run_required("cp", "-a", "production", "copy")
     copy, objects = Cluster("copy", voter_flags=create_archive_flags()), read_archive()
-    for _ in range(2):
+    for empty_count in (0, 0, 2):
+        for voter in copy.voters[:empty_count]:
+            shutil.rmtree(voter.data_directory)
         start_members(copy.voters)
         wait_until(lambda: all(voter.get_status() for voter in copy.voters), "the status of the copy's voters")
         expect(not copy.voters[0].try_append(6), "the copy acknowledged an append")

@@ -12,6 +12,8 @@ from lib_known import create_cold_copy, fork_copy, read_page
 
 def expect_no_service(gateway, follower, context):
     expect(not gateway.try_append(4), f"{context}, the gateway acknowledged an append without reaching production")
+    producer = run_command("kcat", "-P", "-b", gateway.kafka_address, "-t", "payments", "-X", "message.timeout.ms=2000", input="record\n")
+    expect(producer.returncode, f"{context}, a Kafka producer got an acknowledgement through the gateway")
     expect(not read_page(follower, "from=5&limit=10"), f"{context}, the follower served events without reaching production")
 
 

@@ -66,6 +66,7 @@ func TestPlantedBugs(t *testing.T) {
 		}
 	})
 	checkPlantedGroupBugs(t)
+	checkPlantedRestoreBugs(t)
 	for _, bug := range plantedDriverBugs {
 		runWithMutant(t, bug.plantedBug, "e2e", func(t *testing.T, binaryPath string) {
 			if !hasFailedWithViolation(runMutant(t, binaryPath, "-test.run=^"+bug.testName+"$")) {

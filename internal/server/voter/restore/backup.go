@@ -48,12 +48,11 @@ func WriteBackup(ctx context.Context, directory, outputDirectory string, output 
 	manifest, err := backup.Write(ctx, directory, backup.LogFacts{
 		LastIndex: max(store.Last.Index, found.LastIndex), ExpectedIndex: max(store.SyncedIndex, store.Last.Index),
 		DamagedTailBytes: store.DamagedTailBytes, IncompleteReason: store.IncompleteReason, UnprovenReason: found.UnprovenReason,
+		InheritedDamage: cmp.Or(found.InheritedDamage, found.describeDamage()),
 	}, sink)
 	result := BackupResult{
-		ClusterID: store.ClusterID, EndOffset: store.Last.EndOffset, FileCount: len(manifest.Files), Defect: cmp.Or(store.IncompleteReason, found.UnprovenReason),
-	}
-	if len(found.mismatches) > 0 {
-		result.Defect = "it differs from its own backup manifest"
+		ClusterID: store.ClusterID, EndOffset: store.Last.EndOffset, FileCount: len(manifest.Files),
+		Defect: cmp.Or(found.describeDamage(), store.IncompleteReason, found.UnprovenReason),
 	}
 	for _, file := range manifest.Files {
 		if result.TotalBytes += file.Size; file.UnreadableBytes > 0 {

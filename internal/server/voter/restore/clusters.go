@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -86,27 +87,42 @@ func (s *selection) summarizeArchive(ctx context.Context, reader *archive.Reader
 	return ClusterSummary{EndOffset: end.EndOffset, EndTime: getEndTime(end)}, cmp.Or(err, histories.Damage)
 }
 
-// listSuccessors returns the clusters that the archive shows to have replaced the selected one.
-func (s *selection) listSuccessors() (successorIDs []string) {
-	for _, successorID := range s.listings[s.clusterID].SuccessorIDs {
-		successorIDs = append(successorIDs, successorID.String())
-	}
-	for _, manifest := range s.manifests {
-		if manifest.ParentID == s.clusterID.String() && manifest.Purpose != archive.PurposeRehearsal {
-			successorIDs = append(successorIDs, manifest.ClusterID)
+// listSuccessors returns the clusters that the archive shows to have replaced the selected one, or one of those in turn.
+func (s *selection) listSuccessors() []event.ClusterID {
+	foundIDs := []event.ClusterID{s.clusterID}
+	for i := 0; i < len(foundIDs); i++ {
+		parentID := foundIDs[i]
+		successorIDs := slices.Clone(s.listings[parentID].SuccessorIDs)
+		for clusterID, manifest := range s.manifests {
+			if manifest.ParentID == parentID.String() && manifest.Purpose != archive.PurposeRehearsal {
+				successorIDs = append(successorIDs, clusterID)
+			}
+		}
+		for _, successorID := range successorIDs {
+			if !slices.Contains(foundIDs, successorID) && !slices.Contains(s.manifests[parentID].OverriddenSuccessors, successorID.String()) {
+				foundIDs = append(foundIDs, successorID)
+			}
 		}
 	}
-	slices.Sort(successorIDs)
-	return slices.DeleteFunc(slices.Compact(successorIDs), func(id string) bool {
-		return slices.Contains(s.manifests[s.clusterID].OverriddenSuccessors, id)
-	})
+	return slices.SortedFunc(slices.Values(foundIDs[1:]), func(a, b event.ClusterID) int { return bytes.Compare(a[:], b[:]) })
 }
 
-// checkParentStopped keeps a wrong archive.PurposeSupersede in a drill from ending production.
-func (s *selection) checkParentStopped(ctx context.Context, reader *archive.Reader, config Config) error {
-	addresses := map[string]bool{}
-	for _, voter := range s.manifests[s.clusterID].Voters {
-		addresses[voter.Address] = true
+// buildLineage returns the lineage of the restored cluster, whose log ends at endOffset.
+func (s *selection) buildLineage(purpose archive.Purpose, endOffset event.Offset) archive.Lineage {
+	lineage := archive.Lineage{ParentID: s.clusterID, ForkOffset: endOffset, Purpose: purpose}
+	if purpose == archive.PurposeSupersede {
+		lineage.EarlierSuccessorIDs = s.listSuccessors()
+	}
+	return lineage
+}
+
+// checkSupersededStopped keeps a wrong archive.PurposeSupersede in a drill from ending production.
+func (s *selection) checkSupersededStopped(ctx context.Context, reader *archive.Reader, config Config) error {
+	supersededIDs, addresses := s.buildLineage(config.Purpose, 0).ListSupersededIDs(), map[string]bool{}
+	for _, clusterID := range supersededIDs {
+		for _, voter := range s.manifests[clusterID].Voters {
+			addresses[voter.Address] = true
+		}
 	}
 	for _, current := range s.sources {
 		if current.survivor != nil {
@@ -118,17 +134,19 @@ func (s *selection) checkParentStopped(ctx context.Context, reader *archive.Read
 	checks, ctx := errgroup.WithContext(ctx)
 	for address := range addresses {
 		checks.Go(func() error {
-			clusterID, err := config.ProbeVoter(ctx, address)
+			statedID, err := config.ProbeVoter(ctx, address)
 			if err != nil {
 				return fmt.Errorf("--supersede needs the voters of cluster %s to be stopped: %w", s.clusterID, err)
-			} else if clusterID == s.clusterID.String() {
-				return archive.NewRunningParentError(s.clusterID, "a voter answers at "+address)
+			} else if clusterID, _ := event.ParseClusterID(statedID); slices.Contains(supersededIDs, clusterID) {
+				return archive.NewRunningParentError(clusterID, "a voter answers at "+address)
 			}
 			return nil
 		})
 	}
 	if config.Store != nil {
-		checks.Go(func() error { return reader.CheckClusterStopped(ctx, s.clusterID) })
+		for _, clusterID := range supersededIDs {
+			checks.Go(func() error { return reader.CheckClusterStopped(ctx, clusterID) })
+		}
 	}
 	return checks.Wait()
 }

@@ -36,8 +36,8 @@ type evidence struct {
 	backup.LogFacts
 	// isBackup means that LogFacts is from a manifest. Otherwise it has only UnprovenReason.
 	isBackup bool
-	// mismatches are the differences from the manifest, and unreadable the files that had I/O errors in the backup's source.
-	mismatches, unreadable []segment.Damage
+	// damage has the differences from the manifest, and what it states about the backup's source.
+	damage []segment.Damage
 }
 
 // readEvidence reads every file of a backup. hasLostData is as in voterstore.Report.
@@ -60,7 +60,7 @@ func readEvidence(ctx context.Context, directory string, hasLostData bool) (foun
 		return found, nil
 	case errors.Is(err, vfs.ErrCorrupt):
 		found.UnprovenReason = "its backup manifest is damaged"
-		found.mismatches = []segment.Damage{{File: filepath.Join(directory, backup.ManifestFileName), Detail: "the backup's manifest fails verification"}}
+		found.damage = []segment.Damage{{File: filepath.Join(directory, backup.ManifestFileName), Detail: "the backup's manifest fails verification"}}
 		return found, nil
 	case err != nil:
 		return found, err
@@ -68,15 +68,26 @@ func readEvidence(ctx context.Context, directory string, hasLostData bool) (foun
 	found.LogFacts, found.isBackup = manifest.Log, true
 	mismatches, err := manifest.ListMismatches(ctx, directory)
 	for _, mismatch := range mismatches {
-		found.mismatches = append(found.mismatches, segment.Damage{File: filepath.Join(directory, mismatch.Path), Detail: mismatch.Detail})
+		found.damage = append(found.damage, segment.Damage{File: filepath.Join(directory, mismatch.Path), Detail: mismatch.Detail})
 	}
 	for _, file := range manifest.Files {
 		if file.UnreadableBytes > 0 {
 			detail := fmt.Sprintf("%d bytes were unreadable when the backup was made", file.UnreadableBytes)
-			found.unreadable = append(found.unreadable, segment.Damage{File: filepath.Join(directory, file.Path), Detail: detail})
+			found.damage = append(found.damage, segment.Damage{File: filepath.Join(directory, file.Path), Detail: detail})
 		}
 	}
+	if found.InheritedDamage != "" {
+		found.damage = append(found.damage, segment.Damage{File: directory, Detail: "it was made from a damaged backup: " + found.InheritedDamage})
+	}
 	return found, err
+}
+
+// describeDamage returns "" without damage.
+func (e evidence) describeDamage() string {
+	if len(e.damage) == 0 {
+		return ""
+	}
+	return e.damage[0].File + ": " + e.damage[0].Detail
 }
 
 // applyTo replaces what the remaining files of a backup suggest about the end of the log with what its manifest states.
@@ -112,7 +123,7 @@ func Verify(ctx context.Context, directory string) (Report, error) {
 		if err != nil {
 			return Report{}, err
 		}
-		report.Damage = append(append(report.Damage, found.mismatches...), found.unreadable...)
+		report.Damage = append(report.Damage, found.damage...)
 		if len(report.Damage) == 0 && (found.LastIndex > checked.LastIndex || found.IncompleteReason != "") {
 			detail := "the backup was made from an incomplete directory: " + cmp.Or(found.IncompleteReason, "it differed from its own manifest")
 			report.Damage = append(report.Damage, segment.Damage{File: filepath.Join(directory, voterstore.LogDirectoryName), Detail: detail})

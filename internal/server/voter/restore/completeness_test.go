@@ -102,12 +102,17 @@ func TestVerifySeparatesALaggingLogFromAnIncompleteCopy(t *testing.T) {
 			_, err = directoryid.Create(own)
 			RequireNoError(t, err)
 			oldBackup := writeBackup(t, old)
+			peer := writeVoter(t, "b", batches)
 			for directory, expected := range map[string]Completeness{own: test.own, old: test.old, oldBackup: test.oldBackup} {
 				test.modify(t, directory)
 				if report := requireCompleteness(t, directory, expected); test.own == Complete && expected != Damaged && report.UnstoredBatchCount != 4 {
 					t.Errorf("UnstoredBatchCount is %d, expected 4", report.UnstoredBatchCount)
 				}
 				requireFailure(t, Config{SourceDirectories: []string{directory}}, "The log continued")
+				// The checkpoint shows that gap in every shape. Once a peer fills it, only a lagging log needs no AcceptsLoss.
+				if _, _, err := runRestore(t, Config{SourceDirectories: []string{directory, peer}}); (err == nil) != (expected == Complete) {
+					t.Errorf("beside a complete peer, the restore of a copy that is %s returned %v", expected, err)
+				}
 			}
 		})
 	}
@@ -149,6 +154,7 @@ func TestNoChangeOfABackupIsComplete(t *testing.T) {
 	}
 	RequireNoError(t, os.WriteFile(filepath.Join(intact, "stray"), nil, 0o600))
 	requireCompleteness(t, intact, Damaged)
+	requireCompleteness(t, writeBackup(t, writeBackup(t, intact)), Damaged)
 }
 
 func TestOtherSourceSuppliesWhatAPartialBackupStates(t *testing.T) {

@@ -116,6 +116,20 @@ func TestSupersedeIsRefusedWhileAVoterAnswers(t *testing.T) {
 	requireRestoredLog(t, config, log)
 }
 
+func TestSupersedeIsRefusedWhileALaterSuccessorAnswers(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(10), newStore(t)
+	uploadLog(t, store, log, 5)
+	child, grandchild := registerVoters(t, store, event.ClusterID{2}), registerVoters(t, store, event.ClusterID{3})
+	RequireNoError(t, child.RecordSuccession(t.Context(), testClusterID))
+	RequireNoError(t, grandchild.WriteManifest(t.Context(), archive.Manifest{ParentID: child.ClusterID.String(), Voters: []service.Endpoint{{Address: "a:1"}}}))
+	config := Config{Store: store, ClusterID: testClusterID, Purpose: archive.PurposeSupersede, AcceptsLoss: true}
+	config.ProbeVoter = func(context.Context, string) (string, error) { return grandchild.ClusterID.String(), nil }
+	requireFailure(t, config, grandchild.ClusterID.String()+" refuse appends")
+	config.Purpose = archive.PurposeRehearsal
+	requireRestoredLog(t, config, log)
+}
+
 func TestFollowersExtendTheArchiveUpToAHole(t *testing.T) {
 	t.Parallel()
 	log, store := buildLog(40), newStore(t)

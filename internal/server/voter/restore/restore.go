@@ -62,7 +62,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	var built *output
 	if config.isStated() && (config.AcceptsLoss || len(result.Losses) == 0) {
 		if config.Purpose == archive.PurposeSupersede {
-			if err := copies.checkParentStopped(ctx, reader, config); err != nil {
+			if err := copies.checkSupersededStopped(ctx, reader, config); err != nil {
 				return Result{}, err
 			}
 		}
@@ -112,7 +112,7 @@ func (s *selection) finishOutput(ctx context.Context, reader *archive.Reader, co
 	}
 	result.ArchivedEndOffset, result.ObjectCount, result.TotalBytes = built.lastObject.End.EndOffset, built.lastObject.Number, catalog.TotalBytes
 	result.DeniedObjects = slices.Sorted(slices.Values(s.deniedKeys))
-	err = built.finish(ctx, archive.Lineage{ParentID: s.clusterID, ForkOffset: result.EndOffset, Purpose: config.Purpose}, catalog)
+	err = built.finish(ctx, s.buildLineage(config.Purpose, result.EndOffset), catalog)
 	result.IsRestored = err == nil
 	return err
 }

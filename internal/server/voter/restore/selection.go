@@ -115,10 +115,8 @@ func (s *selection) openDirectory(ctx context.Context, directory string, isRetai
 	}
 	found.applyTo(survivor)
 	added := newDirectorySource(directory, survivor, s.revocations)
-	added.isRetained, added.unprovenReason, added.damageReason = isRetained, found.UnprovenReason, survivor.IncompleteReason
-	if damage := append(found.mismatches, found.unreadable...); len(damage) > 0 {
-		added.damageReason = damage[0].File + ": " + damage[0].Detail
-	} else if survivor.DamagedTailBytes > 0 {
+	added.isRetained, added.unprovenReason, added.damageReason = isRetained, found.UnprovenReason, cmp.Or(found.describeDamage(), survivor.IncompleteReason)
+	if survivor.DamagedTailBytes > 0 {
 		added.damageReason = cmp.Or(added.damageReason, "it ends with damaged or unreadable bytes")
 	}
 	s.opened = append(s.opened, added)

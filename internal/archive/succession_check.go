@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// checkSupersededClusters fails if one of supersededIDs is running, or has a successor outside them, which would keep acknowledging appends.
+func (r *Reader) checkSupersededClusters(ctx context.Context, supersededIDs []event.ClusterID) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	for _, clusterID := range supersededIDs {
+		checks.Go(func() error {
+			if err := r.CheckClusterStopped(ctx, clusterID); err != nil {
+				return err
+			}
+			return r.checkOtherSuccessors(ctx, clusterID, supersededIDs)
+		})
+	}
+	return checks.Wait()
+}
+
+func (r *Reader) checkOtherSuccessors(ctx context.Context, clusterID event.ClusterID, supersededIDs []event.ClusterID) error {
+	manifest, err := r.ReadManifest(ctx, clusterID)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	var otherID event.ClusterID
+	if err := r.store.ListKeys(ctx, getSuccessorDirectory(clusterID), func(key string) {
+		id, err := event.ParseClusterID(path.Base(key))
+		if err == nil && !slices.Contains(supersededIDs, id) && !slices.Contains(manifest.OverriddenSuccessors, id.String()) {
+			otherID = id
+		}
+	}); err != nil {
+		return newOutageError(r.store, err)
+	}
+	if otherID.IsZero() {
+		return nil
+	}
+	return fmt.Errorf("cluster %s has already superseded cluster %s, and may have acknowledged appends. Use that cluster, or stop it and run "+
+		"`quorlog restore --supersede` now, which supersedes both", otherID, clusterID)
+}
+
+// CheckForkEnd fails if a fork with lineage supersedes a parent whose archive shows batches after lastIndex, the end of the fork's log.
+// A fork reads no object, so it would lose their events and token revocations.
+func (a *Archiver) CheckForkEnd(ctx context.Context, lineage Lineage, lastIndex event.Index) error {
+	if lineage.Purpose != PurposeSupersede {
+		return nil
+	}
+	manifest, err := a.reader.ReadManifest(ctx, lineage.ParentID)
+	endIndex := manifest.LastObject.EndIndex
+	if errors.Is(err, ErrDamaged) {
+		var listings map[event.ClusterID]Listing
+		listings, err = a.reader.ListClusters(ctx, lineage.ParentID)
+		for _, object := range listings[lineage.ParentID].objects {
+			endIndex = max(endIndex, object.End.Index)
+		}
+	}
+	if err != nil || endIndex <= lastIndex && manifest.CommitEndOffset <= lineage.ForkOffset {
+		return err
+	}
+	return fmt.Errorf("these directories end at offset %d, and the archive %s shows that cluster %s committed later events or token revocations, "+
+		"which --supersede would lose; run `quorlog restore` with that archive and these directories", lineage.ForkOffset, a.config.Store, lineage.ParentID)
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"path"
+	"strings"
+	"testing"
+)
+
+// plantedRestoreBugs break the rules of manifests, superseding and restores. Each must fail the named test of its file's package.
+var plantedRestoreBugs = []struct {
+	testName string
+	plantedBug
+}{
+	{"TestVoterNeitherUploadsNorRemovesWithoutTheManifest", plantedBug{"removal-needs-no-manifest", "archive/confirmation.go",
+		"a.confirmManifest(ctx, catalog, probeInterval)", "error(nil)"}},
+	{"TestVoterNeitherUploadsNorRemovesWithoutTheManifest", plantedBug{"upload-needs-no-manifest", "archive/upload.go",
+		"a.confirmManifest(ctx, catalog, probeInterval)", "error(nil)"}},
+	{"TestFirstManifestNeedsAStoreThatAMajorityShares", plantedBug{"any-store-gets-a-manifest", "archive/manifest_update.go",
+		"a.checkCatalogIdentity(ctx, catalog)", "error(nil)"}},
+
+	{"TestIdleParentThatIsRunningCannotBeSuperseded", plantedBug{"running-parent-is-superseded", "archive/manifest.go",
+		"!current.UpdateTime.Equal(first.UpdateTime)", "current.UpdateTime.IsZero()"}},
+	{"TestSupersededParentRefusesAppendsUntilItIsResumed", plantedBug{"rehearsal-supersedes", "archive/lineage.go",
+		"l.Purpose != PurposeSupersede", "false"}},
+	{"TestSupersededParentRefusesAppendsUntilItIsResumed", plantedBug{"fork-inherits-the-lineage", "archive/lineage.go",
+		" && (lineage.ClusterID.IsZero() || lineage.ClusterID == clusterID)", ""}},
+	{"TestSupersededParentRefusesAppendsUntilItIsResumed", plantedBug{"successor-is-not-recorded", "archive/succession.go",
+		"len(unrecordedIDs) > 0 &&", "len(unrecordedIDs) > 1 &&"}},
+	{"TestOnlyTheLastSuccessorAcceptsAppends", plantedBug{"second-successor-starts", "archive/succession_check.go",
+		"otherID.IsZero()", "true"}},
+	{"TestSupersedingForkHasAllThatTheArchiveShows", plantedBug{"fork-drops-archived-batches", "archive/succession_check.go",
+		"endIndex <= lastIndex && ", ""}},
+	{"TestSupersedeIsRefusedWhileAVoterAnswers", plantedBug{"answering-parent-is-superseded", "server/voter/restore/clusters.go",
+		"slices.Contains(supersededIDs, clusterID)", "false"}},
+
+	{"TestFollowersExtendTheArchiveUpToAHole", plantedBug{"hole-in-a-cache-is-no-loss", "server/voter/restore/plan.go",
+		"max(current.commitIndex, current.syncedIndex, current.last.Index) > m.logPosition.Index", "false"}},
+	{"TestFollowerOfAnotherHistoryIsNotMerged", plantedBug{"cache-needs-no-chain", "server/voter/restore/merge.go",
+		"!current.head.Follows(m.logPosition)", "false"}},
+	{"TestFollowerAloneProvesNoEnd", plantedBug{"cache-proves-the-end", "server/voter/restore/plan.go",
+		"current.survivor == nil || !current.survivor.IsCache", "true"}},
+
+	{"TestRunWritesNothingWithoutEveryStatement", plantedBug{"restore-needs-no-end", "server/voter/restore/restore.go",
+		" && c.EndOffset != nil", ""}},
+	{"TestRunWritesNothingWithoutEveryStatement", plantedBug{"earlier-end-is-no-loss", "server/voter/restore/plan.go",
+		"r.EndOffset != r.AvailableEndOffset && ", "false && "}},
+	{"TestManifestShowsWhatTheArchiveLacks", plantedBug{"commit-in-the-manifest-is-ignored", "server/voter/restore/restore.go",
+		"manifest.CommitEndOffset > merged.logPosition.EndOffset", "false"}},
+	{"TestManifestShowsWhatTheArchiveLacks", plantedBug{"object-in-the-manifest-is-ignored", "server/voter/restore/selection.go",
+		"listing.AddManifestObject(manifest)", "listing.AddManifestObject(archive.Manifest{Version: manifest.Version})"}},
+	{"TestOnlyTheOriginalAndItsBackupAreComplete", plantedBug{"plain-copy-is-complete", "server/voter/restore/completeness.go",
+		"if verdict == directoryid.Matches", "if verdict != directoryid.Absent"}},
+}
+
+func checkPlantedRestoreBugs(t *testing.T) {
+	for _, bug := range plantedRestoreBugs {
+		runWithMutant(t, bug.plantedBug, "../"+path.Dir(bug.file), func(t *testing.T, binaryPath string) {
+			if !strings.Contains(runMutant(t, binaryPath, "-test.run=^"+bug.testName+"$"), "--- FAIL: "+bug.testName) {
+				t.Fatalf("%s did not fail", bug.testName)
+			}
+		})
+	}
+}
