@@ -122,12 +122,13 @@ func (c *Client) sendCopy(ctx context.Context, current *session, call *appendCal
 	var request clientproto.Request
 	request.Kind, request.Timeout, request.SendTime = clientproto.KindAppend, getAttemptTimeout(deadline), clock.Now()
 	request.Append = call.request
+	sentAt := request.SendTime
 	handleResult := func(receipt Receipt, err error, isSent bool) {
 		if err == nil && attempt.isInBacklog() {
 			attempt.limit.lateReceipts.storeReceipt(&call.request, receipt)
 		}
 		attempt.releaseWeight()
-		c.sessions.reportError(current, err)
+		c.sessions.reportAppendResult(current, sentAt, err)
 		call.recordResult(number, receipt, err, isSent)
 	}
 	if err := current.startCall(&request, func(reply clientproto.Reply, err error) { handleResult(reply.Receipt, err, true) }); err != nil {

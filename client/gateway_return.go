@@ -33,7 +33,9 @@ func (p *sessionPool) returnToGateway(voter *session) {
 // replaceWithGateway tries one gateway. Appends go on through voter meanwhile, and those in progress finish there.
 func (p *sessionPool) replaceWithGateway(voter *session) {
 	candidates := p.servers.listCandidates(service.RoleGateway)
-	index := slices.IndexFunc(candidates, func(known server) bool { return known.role == service.RoleGateway })
+	index := slices.IndexFunc(candidates, func(known server) bool {
+		return known.role == service.RoleGateway && time.Since(known.stallTime) > failurePenalty
+	})
 	if index < 0 {
 		return
 	}

@@ -200,9 +200,13 @@ func (p *sessionPool) reportError(used *session, err error) {
 		shouldMove = isCurrent && p.servers.leaveOverloadedServer(used.address, time.Now())
 	}
 	if shouldMove {
-		p.servers.recordError(used.address, err)
-		if used.retire() {
-			p.servers.counters.moves.Add(1)
-		}
+		p.leaveServer(used, err)
+	}
+}
+
+func (p *sessionPool) leaveServer(used *session, err error) {
+	p.servers.recordError(used.address, err)
+	if used.retire() {
+		p.servers.counters.moves.Add(1)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
@@ -104,11 +105,12 @@ func (p *Producer) sendWaitingAppends() {
 	}
 	// There is no SendTime. The window bounds the backlog, and one refusal would waste all later appends.
 	request := clientproto.Request{Kind: clientproto.KindAppend, Timeout: getAttemptTimeout(deadline)}
+	sentAt := clock.Now()
 	for _, sent := range p.takeWaitingAppends(current) {
 		if err == nil {
 			request.Append, request.ChainPosition = sent.request, sent.position
 			err = current.startCall(&request, func(reply clientproto.Reply, err error) {
-				p.client.sessions.reportError(current, err)
+				p.client.sessions.reportAppendResult(current, sentAt, err)
 				p.recordResult(sent, reply.Receipt, err, true)
 			})
 			p.client.sessions.reportError(current, err)

@@ -25,6 +25,8 @@ type server struct {
 	// role is empty while it is unknown.
 	role        Role
 	failureTime time.Time
+	// stallTime is when appends last left this gateway because it gave no receipt.
+	stallTime time.Time
 	// minHedgeDelay is the least time that the preceding candidate gets before this one starts beside it. It doubles with each
 	// ErrLagging, and expires with failureTime. A fast server that lags would otherwise win every race against a slow one.
 	minHedgeDelay time.Duration

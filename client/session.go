@@ -51,6 +51,7 @@ type session struct {
 	isHistoryVerified bool
 	// isLeaderVerified is set by verifyLeader. Until then the session carries no append or lookup.
 	isLeaderVerified atomic.Bool
+	stall            stallDetector
 
 	mutex         sync.Mutex
 	lastID        clientproto.CorrelationID

@@ -106,6 +106,9 @@ const (
 	// each within maxRefusalInterval of the one before.
 	sustainedOverloadDuration = 2 * time.Second
 	maxRefusalInterval        = 2 * maxRetryDelay
+	// One attempt with the default timeout can show a stall. Short ones also expire for seconds at the start of an overload.
+	minStalledAttemptDuration = service.DefaultTimeout - time.Second
+	minStalledSeriesDuration  = 15 * time.Second
 )
 
 // Retries.
