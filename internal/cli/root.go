@@ -40,7 +40,7 @@ func Run(arguments []string) int {
 	}
 	_, _ = writeLines(ctx.Done(), os.Stderr, fmt.Appendln(nil, "quorlog:", escapeLines(err.Error()))) // The exit code remains.
 	switch {
-	case errors.Is(err, errNoQuorum):
+	case errors.Is(err, errNoQuorum), errors.Is(err, errQuorumUnreachable):
 		return exitNoQuorum
 	case errors.Is(err, errPlanOnly):
 		return exitPlanOnly

@@ -46,6 +46,8 @@ func printReport(output io.Writer, report clusterReport) error {
 	if report.HasQuorum {
 		fmt.Fprintf(output, "%s leads term %d with a quorum. The end offset is %d.\nThe feature level is %d.\n\n",
 			escapeText(*report.Leader), report.Term, report.EndOffset, report.FeatureLevel)
+	} else if _, isMajoritySilent := report.countSilentVoters(); isMajoritySilent {
+		fmt.Fprint(output, "No quorum is reachable from here. Most voters are down, or run and are cut off from this host.\n\n")
 	} else if report.AwaitsCreation {
 		fmt.Fprint(output, "No quorum. The voters await the creation of a cluster.\n\n")
 	} else {

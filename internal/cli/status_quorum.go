@@ -13,21 +13,31 @@ import (
 // probeRequestID is looked up, and never stored.
 const probeRequestID = "quorlog-status-probe"
 
-// errNoQuorum selects exitNoQuorum.
-var errNoQuorum = errors.New("the cluster has no quorum and refuses appends")
+// Both errors select exitNoQuorum.
+var (
+	errNoQuorum          = errors.New("the cluster has no quorum and refuses appends")
+	errQuorumUnreachable = errors.New("this command reaches no quorum")
+)
+
+// countSilentVoters also reports whether they are a majority, which may commit without the others.
+func (r *clusterReport) countSilentVoters() (silentCount int, isMajority bool) {
+	for _, voter := range r.Voters {
+		if voter.Status == nil {
+			silentCount++
+		}
+	}
+	return silentCount, silentCount > len(r.Voters)/2
+}
 
 // confirmQuorum applies if too few voters answer this command, which they may still do to each other. It takes
 // a member's claim of a quorum once a lookup has proved it: the leader confirms each one with a majority.
 // hasServerQuorum is the claim of the first reachable server.
 func (r *clusterReport) confirmQuorum(ctx context.Context, cluster *client.Client, hasServerQuorum bool, timeout time.Duration) {
-	claimantAddress, hasClaim, silentCount, dissentCount := "", hasServerQuorum, 0, 0
+	claimantAddress, hasClaim, dissentCount := "", hasServerQuorum, 0
 	for _, voter := range r.Voters {
-		switch {
-		case voter.Status == nil:
-			silentCount++
-		case voter.HasQuorum:
+		if voter.Status != nil && voter.HasQuorum {
 			claimantAddress, hasClaim = voter.Address, true
-		default:
+		} else if voter.Status != nil {
 			dissentCount++
 		}
 	}
@@ -47,15 +57,19 @@ func (r *clusterReport) confirmQuorum(ctx context.Context, cluster *client.Clien
 	}
 	r.HasQuorum, r.Leader, r.WaitingFor = true, status.Leader, []string{}
 	r.Term, r.EndOffset, r.FeatureLevel = max(r.Term, status.Term), max(r.EndOffset, status.EndOffset), max(r.FeatureLevel, status.FeatureLevel)
+	silentCount, _ := r.countSilentVoters()
 	r.Warnings = append(r.Warnings, fmt.Sprintf("%d of %d voters do not answer this command, but %s reaches a quorum; run it where the voters' addresses are reachable to see their state",
 		silentCount, len(r.Voters), status.Name))
 }
 
-// checkQuorum returns nil, or errNoQuorum with a remedy.
+// checkQuorum returns nil, or an error with a remedy.
 func (r *clusterReport) checkQuorum() error {
-	switch {
+	switch silentCount, isMajoritySilent := r.countSilentVoters(); {
 	case r.HasQuorum:
 		return nil
+	case isMajoritySilent:
+		return fmt.Errorf("%w: %d of %d voters do not answer; start or repair them, or if they run, repeat it on a host that reaches them",
+			errQuorumUnreachable, silentCount, len(r.Voters))
 	case r.AwaitsCreation:
 		return fmt.Errorf("%w; the voters await `quorlog cluster create`, so follow their warnings", errNoQuorum)
 	}
