@@ -142,11 +142,11 @@ func (c *Clock) estimateMajorityTime(logTime event.Timestamp) event.Timestamp {
 	return estimates[max(len(estimates)-c.getMajority(), 0)]
 }
 
-// EstimateLatestTime returns the upper median of the readings at the last call of SelectTimestamp. It exceeds the selected
-// timestamp if some voters have no reading, and the others could have one clock that is behind or several that are ahead.
+// EstimateLatestTime returns the lowest time that a majority of the clocks had not passed at the last call of SelectTimestamp, so
+// no minority of slow clocks lowers it. It exceeds the selected timestamp if some voters have no reading and the others disagree.
 func (c *Clock) EstimateLatestTime(logTime event.Timestamp) event.Timestamp {
 	estimates := c.appendEstimates(make([]event.Timestamp, 0, maxStackVoters), logTime)
-	return estimates[len(estimates)/2]
+	return estimates[min(c.getMajority(), len(estimates))-1]
 }
 
 // appendEstimates appends the voters' times in ascending order to the empty estimates. At least one voter must have a reading.

@@ -148,7 +148,9 @@ func TestLatestTimeCoversTheOtherReadingOfAmbiguousClocks(t *testing.T) {
 	}{
 		{[]time.Duration{0, -offset, 0, noReading, noReading}, 0},
 		{[]time.Duration{0, offset, offset, noReading, noReading}, offset},
-		{[]time.Duration{0, 0, year, noReading, noReading}, 0},
+		{[]time.Duration{-offset, -offset, 0, noReading, noReading}, 0},
+		{[]time.Duration{0, 0, year, noReading, noReading}, year}, // The readings of the previous row, if offset were a year.
+		{[]time.Duration{0, 0, 0, year, noReading}, 0},
 		{[]time.Duration{-offset, -offset, 0, 0, noReading}, 0},
 		{[]time.Duration{-offset, 0, noReading}, 0},
 		{[]time.Duration{year, year, 0, 0, 0}, 0},
