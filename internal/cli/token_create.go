@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/security/authority"
 	"github.com/quorlog/quorlog/internal/security/credentials"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 )
 
 // issueOptions are the flags of the commands that sign a token.
@@ -126,7 +127,11 @@ func newTokenRenewCommand() *cobra.Command {
 	options := addIssueFlags(command, "until the other token expires")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		return options.issueToken(command, func(ctx context.Context, session tokenSession) (auth.Claims, error) {
-			record, err := session.findRecord(ctx, arguments[0], selectNewest)
+			var matches []tokenstore.Record
+			record, err := session.findRecord(ctx, arguments[0], func(records []tokenstore.Record) (tokenstore.Record, bool) {
+				matches = records
+				return selectNewest(records)
+			})
 			switch {
 			case err != nil:
 			case record.Name == "" && !record.IsRevoked:
@@ -136,9 +141,19 @@ func newTokenRenewCommand() *cobra.Command {
 				err = fmt.Errorf("the token with ID %s is revoked; use `quorlog token create`, or renew another ID from `quorlog token list`", record.ID)
 			case record.HasExpired(time.Now()) && options.validity == 0:
 				err = fmt.Errorf("the token with ID %s has expired; pass --valid-for", record.ID)
+			case options.validity == 0 && isOutlived(record, matches):
+				err = fmt.Errorf("the tokens named %s expire at different times, and the newest, at %s, before another; "+
+					"pass --valid-for, or use an ID from `quorlog token list`", record.Name, record.ExpiresAt.Format(time.RFC3339))
 			}
 			return record.Claims, err
 		})
 	}
 	return command
+}
+
+// isOutlived reports whether an unrevoked token in others expires after record. A client that has it would lose access early with the expiry of record.
+func isOutlived(record tokenstore.Record, others []tokenstore.Record) bool {
+	return !record.ExpiresAt.IsZero() && slices.ContainsFunc(others, func(other tokenstore.Record) bool {
+		return !other.IsRevoked && !other.HasExpired(record.ExpiresAt)
+	})
 }
