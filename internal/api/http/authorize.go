@@ -51,15 +51,15 @@ func (h *handler) authorizeRequest(request *http.Request, matched *route) (*auth
 	if required == auth.ScopePublic {
 		return nil, nil
 	}
-	return h.authorizeHeader(request.Header.Get("Authorization"), required)
+	return authorizeHeader(request.Header.Get("Authorization"), required, h.backend.Authenticator.Authenticate)
 }
 
-func (h *handler) authorizeHeader(authorization string, required auth.Scope) (*auth.Grant, error) {
+func authorizeHeader(authorization string, required auth.Scope, authenticate func(token string) (*auth.Grant, error)) (*auth.Grant, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		token = ""
 	}
-	grant, err := h.backend.Authenticator.Authenticate(strings.TrimSpace(token))
+	grant, err := authenticate(strings.TrimSpace(token))
 	if err != nil {
 		return nil, err
 	}

@@ -103,7 +103,7 @@ func (c *fastConn) validateRequest(request simpleRequest) (event.Append, error) 
 		}
 		c.allowedHost = string(request.host)
 	}
-	grant, err := c.handler.authorizeHeader(string(request.authorization), auth.ScopeAppend)
+	grant, err := authorizeHeader(string(request.authorization), auth.ScopeAppend, c.handler.backend.Authenticator.CheckToken)
 	if err != nil {
 		return event.Append{}, err
 	}

@@ -57,23 +57,34 @@ func (a *Authenticator) SetKeys(keys []ed25519.PublicKey) {
 // belongs to a member without credentials, and returns the nil Grant. For a new token,
 // it can block as Grant.Authorize does.
 func (a *Authenticator) Authenticate(token string) (*Grant, error) {
+	grant, verified, err := a.resolveToken(token)
+	a.recordRefusal(err, verified)
+	return grant, err
+}
+
+// CheckToken is Authenticate for a caller that passes a refused token to Authenticate afterwards. It records no refusal.
+func (a *Authenticator) CheckToken(token string) (*Grant, error) {
+	grant, _, err := a.resolveToken(token)
+	return grant, err
+}
+
+// resolveToken also returns the claims of a token that is not cached and has a valid signature.
+func (a *Authenticator) resolveToken(token string) (*Grant, *Claims, error) {
 	if a == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	digest := sha256.Sum256([]byte(token))
 	if cached, exists := a.grants.Load(digest); exists {
 		if grant := cached.(*Grant); grant.checkValidity() == nil && !grant.needsListingCheck() {
-			return grant, nil
+			return grant, nil, nil
 		}
 	}
 	claims, err := a.verifySignature(token)
 	if err != nil {
-		a.recordRefusal(err, nil)
-		return nil, err
+		return nil, nil, err
 	}
 	grant, err := a.admitClaims(digest, claims)
-	a.recordRefusal(err, &claims)
-	return grant, err
+	return grant, &claims, err
 }
 
 func (a *Authenticator) verifySignature(token string) (Claims, error) {

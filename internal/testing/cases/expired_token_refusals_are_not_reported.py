@@ -20,12 +20,16 @@ def check_refusals_are_reported():
     def fetch_text(path):
         return send_http(gateway, cluster.admin_token, "GET", path)[1].decode()
 
+    def count_refusals():
+        return sum(map(int, re.findall(r'quorlog_token_refusals_total{reason="expired"} (\d+)', fetch_text("/metrics"))))
+
     require(send_append() == 201, "the first append did not get 201")
     expect(poll_until(lambda: re.search("expire soon: .*depot-7", fetch_text("/v1/status")), 15), "the status had no notice of the expiry")
     wait_until(lambda: send_append() == 401, "the token to expire")
+    previous_count = count_refusals()
     require({send_append() for _ in range(APPEND_COUNT)} == {401}, "an append with the expired token did not get 401")
-    counts = re.findall(r'quorlog_token_refusals_total{reason="expired"} (\d+)', fetch_text("/metrics"))
-    expect(counts and int(counts[0]) >= APPEND_COUNT, f"the metric has the values {counts}, expected at least {APPEND_COUNT}")
+    added_count = count_refusals() - previous_count
+    expect(added_count == APPEND_COUNT, f"the metric rose by {added_count}, expected {APPEND_COUNT}")
     expect(re.search("have expired: .*depot-7", fetch_text("/v1/status")), "the status has no warning about the expired token")
     expect(re.search("have expired: .*depot-7", cluster.run_admin_command("status").stdout), "`quorlog status` does not show the gateway's warning")
     lines = [line for line in gateway.log_path.read_text().splitlines() if "depot-7" in line]
