@@ -12,6 +12,7 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
 func TestArchivedEventsStayReadableAndUnique(t *testing.T) {
@@ -122,12 +123,13 @@ func TestVoterWithAnotherArchiveNeitherUploadsNorRemoves(t *testing.T) {
 func TestDirectoriesLocalToEachHostAreNoArchive(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
-	config.WrapCommand = nil
-	cluster := startPlannedCluster(t, config)
-	for _, name := range cluster.listVoterNames() {
-		requireNoError(t, cluster.RestartWithFlags([]string{"--archive", t.TempDir()}, name))
+	config.WrapCommand = func(member localcluster.Member) []string {
+		if member.Role != service.RoleVoter {
+			return member.Command
+		}
+		return append(member.Command, "--archive", t.TempDir())
 	}
-	cluster.waitUntilReady()
+	cluster := startPlannedCluster(t, config)
 	cluster.appendFiller(windowEventCount)
 	cluster.waitForStatus(hasWarning("give every voter the same --archive"))
 	cluster.waitForStatus(func(s service.Status) bool { return s.Archive.ObjectCount == 0 && s.Archive.LocalStartOffset == 0 })
