@@ -13,7 +13,7 @@ No choice of the timestamp is right in both cases, so that part is a limit. The 
 | Use the higher time for `since` and `until` alike | Periods stay disjoint, but `until` then misses events when two clocks are ahead. |
 | Each batch in doubt records its latest possible time, and `since` starts early enough | Chosen. No period misses an event, and two can overlap. |
 
-The latest time is the upper median of the readings. Their maximum would also cover two slow clocks beside two stopped voters, but one clock that is a year ahead would then widen every read.
+The latest time is the lowest that a majority of the clocks has not passed. It was first the upper median of the readings, so that one fast clock would widen no read, but that [missed events](audit-of-local-fixes.md) beside two slow ones.
 It takes 19 bytes in the directory of a batch, or 30 without topics, and only while it exceeds the timestamp by over 2 s. Older clients skip the entry.
 
 The true time never decreases. One batch whose latest time is before `since` therefore clears all earlier ones, and a read normally inspects only the batch before its start. The member caches that result,
