@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -265,13 +266,12 @@ func runTailHTTP(ctx context.Context, roles string, isPinned bool, planned *scan
 	planned.source, planned.next = "tail http", planned.from
 	lastID, target := "", pickMember(roles)
 	for ; ctx.Err() == nil && !planned.isUntilReached; sleepFor(ctx, 50*time.Millisecond) {
-		if !isPinned {
+		// A pinned tail follows its member to a new address, and takes another only after a rename.
+		candidates := listMembers(roles)
+		if index := slices.IndexFunc(candidates, func(current member) bool { return current.Name == target.Name }); isPinned && index >= 0 {
+			target = candidates[index]
+		} else {
 			target = pickMember(roles)
-		}
-		for _, current := range listMembers(roles) {
-			if current.Name == target.Name {
-				target = current
-			}
 		}
 		var headers []string
 		if lastID != "" {
