@@ -132,6 +132,7 @@ func (m *mesh) adoptStatedSlots(peer *peerProcess) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	stated, pinned := peer.table.clusterID, m.host.Config.ClusterID
+	m.hasMetCluster = m.hasMetCluster || !stated.IsZero()
 	isNamed := stated == pinned || pinned.IsZero() && (peer.invitedSlot != raft.NoVoter || peer.dialedAddress != "" && !peer.isInert())
 	isJoinable := !stated.IsZero() && isNamed && len(peer.table.slots) == c.voterCount
 	if !m.isEmpty || !c.replica.GetClusterID().IsZero() || !isJoinable {
@@ -146,7 +147,8 @@ func (m *mesh) adoptStatedSlots(peer *peerProcess) error {
 		m.restart(errSlotChanged)
 		return errSlotChanged
 	}
-	if peer.voterSet == m.voterSet {
+	// A cluster without a slot for this process may only have taken an outdated address in --voters.
+	if peer.voterSet == m.voterSet && (slot != raft.NoVoter || stated == pinned) {
 		m.table.merge(peer.table)
 		m.refreshRoutesLocked()
 	}

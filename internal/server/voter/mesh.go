@@ -58,6 +58,8 @@ type mesh struct {
 	reached [raft.MaxVoters]peerProcess
 	// inboundPeers has the open connections that other processes have dialed.
 	inboundPeers map[*transport.Conn]*peerProcess
+	// hasMetCluster is true once any process has stated a cluster ID.
+	hasMetCluster bool
 	// invitationConns carry the leader's invitations to each slot.
 	invitationConns [raft.MaxVoters]*transport.Conn
 

@@ -120,8 +120,7 @@ func (m *mesh) refreshRoutesLocked() {
 
 // updateGossipLocked keeps a process without a slot from claiming a voter's name in gossip. An empty one first waits for a cluster's answer.
 func (m *mesh) updateGossipLocked() {
-	hasMetCluster := !m.table.clusterID.IsZero() || m.findUnlistedErrorLocked() != nil
-	isUndecided := m.isEmpty && m.isFormingLocked() && (hasMetCluster || time.Since(m.startTime) < gossipJoinDelay)
+	isUndecided := m.isEmpty && m.isFormingLocked() && (m.hasMetCluster || time.Since(m.startTime) < gossipJoinDelay)
 	if isUndecided || m.consensus.replica.GetSummary().IsInert {
 		m.host.LeaveGossip()
 	} else {
