@@ -45,6 +45,8 @@ const (
 	quirkMatchesInternalTopics
 	// quirkMarksPatternRequests means that such a Metadata never allows the creation of topics, unlike those of producers and admin clients.
 	quirkMarksPatternRequests
+	// quirkMergesFetches means that a consumer delivers the records of both responses if its former and its new leader answer together.
+	quirkMergesFetches
 )
 
 func (q quirkSet) has(quirk quirkSet) bool { return q&quirk != 0 }
@@ -71,6 +73,7 @@ const (
 	kafkaJSMetadataVersion    = 6
 	kafkaJSFetchVersion       = 11
 	kafkaGoFetchVersion       = 10
+	kafkaPythonFetchVersion   = 10
 	// kafkaPythonMetadataVersion is the first in which its admin client marks its lists of topics, and the last of its release 2.
 	kafkaPythonMetadataVersion = 8
 )
@@ -101,6 +104,9 @@ var quirkTable = []struct {
 	}},
 	{"kafka-python 2", quirkIgnoresEmptyBrokerList, func(f *clientFingerprint) bool {
 		return f.isRequest(kmsg.Metadata, kafkaPythonMetadataVersion) && f.softwareName == kafkaPythonSoftwareName
+	}},
+	{"kafka-python, which names its software only on its first connection", quirkMergesFetches, func(f *clientFingerprint) bool {
+		return f.softwareName == kafkaPythonSoftwareName || f.key == kmsg.Fetch && f.version <= kafkaPythonFetchVersion && f.softwareName == ""
 	}},
 	{"kafka-python 2.0.2, and others before Kafka 2.1", quirkRejectsEmptyBatch, func(f *clientFingerprint) bool {
 		return f.key == kmsg.Fetch && f.version < minEmptyBatchVersion

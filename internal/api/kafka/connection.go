@@ -58,6 +58,8 @@ type connection struct {
 	fetcher        fetcher
 	// streamCharge covers the streams of fetcher.
 	streamCharge partitionCharge
+	// handoverEnd is until when a Fetch is refused if this member is no longer the client's gateway.
+	handoverEnd time.Time
 	// hasSeenReset means that a write has failed because the client had reset the connection.
 	hasSeenReset bool
 	// isRedirected makes the next request close the connection. sarama's ListTopics then fails, and kafka-python selects another broker.

@@ -32,6 +32,7 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 		wait: min(time.Duration(max(body.MaxWaitMillis, 0))*time.Millisecond, service.MaxWait),
 	}
 	c.trackFetch(received, query.wait, false)
+	c.renewLeadership(received, query.wait)
 	// servedResults has an element for each of query.streams.
 	var servedResults []*fetchResult
 	for _, topic := range body.Topics {
@@ -65,13 +66,31 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 	}
 	if len(query.streams) == 0 {
 		c.fetcher.releaseMemory()
-	} else if err := c.fetcher.fillStreams(ctx, query); err != nil {
+	} else if err := c.fetcher.fillStreams(ctx, query); err != nil || c.hasLostLeadership(received) {
 		c.fetcher.releaseMemory()
-		c.failFetch(received, err, servedResults...)
+		c.failFetch(received, cmp.Or[error](err, kerr.NotLeaderForPartition), servedResults...)
 	} else {
 		c.answerFetch(ctx, received, query, servedResults)
 	}
 	return response
+}
+
+// renewLeadership reports whether this member is the gateway of a consumer with quirkMergesFetches, whose Fetch may wait for wait.
+func (c *connection) renewLeadership(received *request, wait time.Duration) (isLeader bool) {
+	if !received.quirks.has(quirkMergesFetches) {
+		return false
+	}
+	gateways := c.topology.getTopology().selectGateways(c.getRoutingKey(received))
+	if isLeader = len(gateways) > 0 && gateways[0].name == c.Name; isLeader {
+		c.handoverEnd = time.Now().Add(wait + handoverDuration)
+	}
+	return isLeader
+}
+
+// hasLostLeadership makes such a consumer move while it has no Fetch in flight, as a former leader in Kafka does.
+// That ends after handoverDuration, because members whose views differ could send the consumer back for ever.
+func (c *connection) hasLostLeadership(received *request) bool {
+	return !c.renewLeadership(received, 0) && time.Now().Before(c.handoverEnd)
 }
 
 func (c *connection) checkFetch(received *request, requested kmsg.FetchRequestTopicPartition) error {

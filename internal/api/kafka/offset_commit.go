@@ -91,6 +91,10 @@ func (s *server) commitChanges(ctx context.Context, received *request, sender ka
 	defer cancel()
 	for len(changes) > 0 {
 		listGroup := sync.OnceValues(func() ([]service.CursorStatus, error) { return s.listGroupCursors(ctx, received, sender.GroupName) })
+		if len(changes) >= minSortedCommitPartitions {
+			cursors, _ := listGroup() // The writes report a lack of quorum.
+			sortByUrgency(changes, cursors)
+		}
 		callConcurrently(changes, func(change *cursorChange) {
 			write := change.CursorWrite
 			if write.Fence, write.ListGroup, change.err = fence, listGroup, nil; change.removesOffset {
@@ -112,6 +116,23 @@ func (s *server) commitChanges(ctx context.Context, received *request, sender ka
 			return
 		}
 	}
+}
+
+// sortByUrgency lets the next commit continue one that has outlasted its timeout: new values come first, and then the oldest cursors.
+// An unchanged value is still written, because that refuses a delayed earlier write, and shows `cursors prune` a running consumer.
+func sortByUrgency(changes []*cursorChange, cursors []service.CursorStatus) {
+	const unchangedRank = 1 << 62
+	ranks := make(map[*cursorChange]event.Index, len(changes))
+	for _, change := range changes {
+		if position, exists := findCursor(cursors, change.Name); exists {
+			stored := cursors[position]
+			ranks[change] = stored.Version
+			if stored.NextOffset == change.NextOffset && stored.KafkaMetadata == change.KafkaMetadata {
+				ranks[change] += unchangedRank
+			}
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b *cursorChange) int { return cmp.Compare(ranks[a], ranks[b]) })
 }
 
 func getCommitTimeout(changeCount int) time.Duration {

@@ -93,7 +93,9 @@ const (
 	// offsetQueryTimeout bounds a ListOffsets or an OffsetFetch. It is below the 30 s after which most clients give up a request.
 	offsetQueryTimeout = 20 * time.Second
 	// commitTimeoutPerPartition extends the timeout of a commit, whose writes take turns in rounds of maxConcurrentCalls.
-	commitTimeoutPerPartition = time.Millisecond
+	commitTimeoutPerPartition = 10 * time.Millisecond
+	// minSortedCommitPartitions is the size from which a commit first lists its group's cursors. See sortByUrgency.
+	minSortedCommitPartitions = 4 * maxConcurrentCalls
 	// maxSavedTimeSearches bounds the partitions whose interrupted search by time a member remembers.
 	maxSavedTimeSearches = 4096
 	// searchGrowthFactor multiplies the event count from each step of a search to the next.
@@ -123,6 +125,8 @@ const (
 	coordinatorCount = 3
 	// gatewaysPerClient counts a client's own gateway and its successor.
 	gatewaysPerClient = 2
+	// handoverDuration lets the other members learn that a client has another gateway.
+	handoverDuration = 3 * time.Second
 	// topologyLifetime lets concurrent clients share one copy of the member list.
 	topologyLifetime = 100 * time.Millisecond
 	// minTopicIDVersion is the first Fetch that names topics by their IDs. @platformatic/kafka sends IDs in any version.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/IBM/sarama"
 
@@ -41,6 +42,10 @@ func (s saramaLibrary) newConfig(c kafkaCluster) *sarama.Config {
 func (s saramaLibrary) produceValues(t *testing.T, c kafkaCluster, codec string, values []string) {
 	config := s.newConfig(c)
 	config.Producer.Idempotent, config.Producer.RequiredAcks, config.Producer.Return.Successes, config.Net.MaxOpenRequests = true, sarama.WaitForAll, true, 1
+	if c.hasRequestIDs {
+		// sarama closes its new connection if it is still compressing for the broken one. The case of hang-161 keeps the default backoff.
+		config.Producer.Retry.Backoff = 3 * time.Second
+	}
 	requireNoError(t, config.Producer.Compression.UnmarshalText([]byte(codec)))
 	producer, err := sarama.NewSyncProducer([]string{c.seed}, config)
 	requireNoError(t, err)

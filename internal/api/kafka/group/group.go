@@ -102,10 +102,11 @@ func (g *group) findFirstConsumer(isSelected func(*consumer) bool) *consumer {
 	return nil
 }
 
-// findConsumer requires both IDs to match, unless instanceID is nil.
+// findConsumer requires both IDs to match, unless instanceID is nil. An empty id is not that of a replaced consumer:
+// librdkafka commits with it after its own session timeout, and exits if it is fenced.
 func (g *group) findConsumer(id string, instanceID *string) (*consumer, error) {
 	switch found := g.findFirstConsumer(func(c *consumer) bool { return c.hasInstanceID(instanceID) || instanceID == nil && c.ID == id }); {
-	case found == nil:
+	case found == nil || id == "":
 		return nil, kerr.UnknownMemberID
 	case found.ID != id:
 		return nil, kerr.FencedInstanceID

@@ -23,6 +23,13 @@ func TestRestartedStaticConsumerKeepsItsAssignmentAndFencesItsPredecessor(t *tes
 	})
 }
 
+func TestStaticConsumerWithoutAMemberIDIsNotFenced(t *testing.T) {
+	runWithGroup(t, func(f fixture, first Sender) {
+		first.MemberID = ""
+		f.expectError(f.admitCommit(first)(), kerr.UnknownMemberID)
+	})
+}
+
 func TestRestartedStaticLeaderComputesNoAssignments(t *testing.T) {
 	for _, version := range []int16{minSkipAssignmentVersion - 1, minSkipAssignmentVersion} {
 		runWithPair(t, func(f fixture, first, second Sender) {
