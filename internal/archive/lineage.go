@@ -37,6 +37,8 @@ type Lineage struct {
 	// ForkOffset is the end of the events that came from the parent.
 	ForkOffset event.Offset
 	Purpose    Purpose
+	// PlannedEndOffset is the highest end of the parent's log that the plan of a restore has shown. It is 0 for a fork.
+	PlannedEndOffset event.Offset
 	// EarlierSuccessorIDs had replaced the parent, directly or not. With PurposeSupersede, this cluster supersedes them too.
 	EarlierSuccessorIDs []event.ClusterID
 }
@@ -51,13 +53,14 @@ func (l Lineage) ListSupersededIDs() []event.ClusterID {
 
 // BuildWrite returns the write that stores l in the replicated state. Its value is:
 //
-//	version u8 | cluster ID | parent ID | fork offset uvarint | purpose bytes | each earlier successor's ID
+//	version u8 | cluster ID | parent ID | fork offset uvarint | purpose bytes | planned end offset uvarint | each earlier successor's ID
 func (l Lineage) BuildWrite() service.StateWrite {
 	encoder := wire.Encoder{Buffer: []byte{lineageVersion}}
 	l.ClusterID.Encode(&encoder)
 	l.ParentID.Encode(&encoder)
 	encoder.PutUvarint(uint64(l.ForkOffset))
 	encoder.PutString(string(l.Purpose))
+	encoder.PutUvarint(uint64(l.PlannedEndOffset))
 	for _, successorID := range l.EarlierSuccessorIDs {
 		successorID.Encode(&encoder)
 	}
@@ -69,7 +72,7 @@ func decodeLineage(value []byte) (Lineage, error) {
 	decoder.ReadVersion("lineage", lineageVersion)
 	decoded := Lineage{
 		ClusterID: event.DecodeClusterID(decoder), ParentID: event.DecodeClusterID(decoder),
-		ForkOffset: event.Offset(decoder.ReadUvarint()), Purpose: Purpose(decoder.ReadString()),
+		ForkOffset: event.Offset(decoder.ReadUvarint()), Purpose: Purpose(decoder.ReadString()), PlannedEndOffset: event.Offset(decoder.ReadUvarint()),
 	}
 	for range decoder.Len() / len(event.ClusterID{}) {
 		decoded.EarlierSuccessorIDs = append(decoded.EarlierSuccessorIDs, event.DecodeClusterID(decoder))
@@ -107,16 +110,20 @@ func (a *Archiver) announceLineage(ctx context.Context) error {
 	return err
 }
 
-// CheckNewCluster returns nil if voters that have no cluster may create one with this archive. Unless sharesArchive, an archive with another
+// CheckNewCluster returns nil if voters that have no cluster may create one with this archive. Without SharesArchive, an archive with another
 // cluster's log refuses that: these voters' disks may only be lost, and an empty log would give that cluster's offsets to other events.
 //
 // restoredTail is empty, or ends with the last batch that a restore wrote. The replicated state may lack that batch, which has not committed yet.
-func (a *Archiver) CheckNewCluster(ctx context.Context, restoredTail []event.Batch, sharesArchive bool) error {
+func (a *Archiver) CheckNewCluster(ctx context.Context, restoredTail []event.Batch, command service.ClusterCommand) error {
+	sharesArchive := command.SharesArchive
 	for _, batch := range restoredTail[max(len(restoredTail), 1)-1:] {
 		records, _ := batch.DecodeControlRecords() // A malformed record states nothing.
 		for _, record := range records {
 			if lineage, err := decodeLineage(record.Value); record.Key == lineageKey && err == nil && lineage.Purpose != "" {
-				return a.CheckSuccessor(ctx, lineage)
+				if err := a.CheckSuccessor(ctx, lineage); err != nil || command.AcceptsLoss {
+					return err
+				}
+				return a.checkPlannedEnd(ctx, lineage)
 			}
 			// The output of an earlier release's restore has no lineage, and refers to its parent's objects.
 			sharesArchive = sharesArchive || record.Key == StateKey && record.Value != nil

@@ -49,6 +49,9 @@ type Manifest struct {
 	UpdateIntervalSeconds float64   `json:"update_interval_seconds"`
 }
 
+// GetEndOffset returns the highest end of the log that m states.
+func (m Manifest) GetEndOffset() event.Offset { return max(m.CommitEndOffset, m.LastObject.EndOffset) }
+
 // ManifestObject names an object, and the last batch in it.
 type ManifestObject struct {
 	Key       string       `json:"key"`

@@ -119,20 +119,20 @@ func TestEveryChangedByteOfAManifestIsDamage(t *testing.T) {
 }
 
 func TestNewClusterIsRefusedBesideAnotherOne(t *testing.T) {
-	segmenttest.RequireNoError(t, newTestArchiver(&memoryStore{}, &memoryVoter{}, "a", "a").CheckNewCluster(t.Context(), nil, false))
+	segmenttest.RequireNoError(t, newTestArchiver(&memoryStore{}, &memoryVoter{}, "a", "a").CheckNewCluster(t.Context(), nil, service.ClusterCommand{}))
 	withObjects, _, _ := buildArchive(t, segmenttest.ExtendLog(nil, 1, 1, 0), 1)
 	withManifest := &memoryStore{}
 	withManifest.objects.Store(getManifestKey(testClusterID), []byte("damaged"))
 	for _, store := range []*memoryStore{withObjects, withManifest} {
 		archiver := newTestArchiver(store, &memoryVoter{}, "a", "a")
 		for _, tail := range [][]event.Batch{nil, buildRestoredTail(event.StateWrite{Key: StateKey}, Lineage{ParentID: testClusterID}.BuildWrite())} {
-			requireErrorText(t, archiver.CheckNewCluster(t.Context(), tail, false), "--share-archive")
-			segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, true))
+			requireErrorText(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}), "--share-archive")
+			segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{SharesArchive: true}))
 		}
 		requireErrorText(t, archiver.CheckSuccessor(t.Context(), Lineage{ParentID: testClusterID}), "--supersede")
 		segmenttest.RequireNoError(t, archiver.CheckSuccessor(t.Context(), Lineage{ParentID: successorID}))
 		for _, write := range []event.StateWrite{Lineage{ParentID: testClusterID, Purpose: PurposeRehearsal}.BuildWrite(), {Key: StateKey, Value: Record{}.Encode()}} {
-			segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), buildRestoredTail(write), false))
+			segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), buildRestoredTail(write), service.ClusterCommand{}))
 		}
 	}
 }
@@ -151,11 +151,11 @@ func TestIdleParentThatIsRunningCannotBeSuperseded(t *testing.T) {
 		_, stopParent := startLeader(t, store, &memoryVoter{}, testClusterID)
 		successor := newTestArchiver(store, &memoryVoter{}, "a", "a")
 		tail := buildRestoredTail(event.StateWrite{Key: StateKey, Value: Record{}.Encode()}, Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}.BuildWrite())
-		requireErrorText(t, successor.CheckNewCluster(t.Context(), tail, false), "that cluster is running")
+		requireErrorText(t, successor.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}), "that cluster is running")
 		stopParent()
-		segmenttest.RequireNoError(t, successor.CheckNewCluster(t.Context(), tail, false))
+		segmenttest.RequireNoError(t, successor.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}))
 		startTime := time.Now()
-		if err := successor.CheckNewCluster(t.Context(), tail, false); err != nil || time.Since(startTime) > 0 {
+		if err := successor.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}); err != nil || time.Since(startTime) > 0 {
 			t.Errorf("with an old manifest, CheckNewCluster returned %v after %s", err, time.Since(startTime))
 		}
 	})
@@ -215,6 +215,16 @@ func TestOnlyTheLastSuccessorAcceptsAppends(t *testing.T) {
 		requireErrorText(t, first.GetAppendRefusal(), event.ClusterID{3}.String())
 		segmenttest.RequireNoError(t, second.GetAppendRefusal())
 	})
+}
+
+func TestEventsAfterTheRestoreNeedAcceptsLoss(t *testing.T) {
+	archiver := newTestArchiver(&memoryStore{}, &memoryVoter{}, "a", "a")
+	tail := buildRestoredTail(Lineage{ParentID: testClusterID, ForkOffset: 5, Purpose: PurposeSupersede, PlannedEndOffset: 7}.BuildWrite())
+	segmenttest.RequireNoError(t, archiver.newWriter(testClusterID).WriteManifest(t.Context(), Manifest{CommitEndOffset: 7}))
+	segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}))
+	segmenttest.RequireNoError(t, archiver.newWriter(testClusterID).WriteManifest(t.Context(), Manifest{CommitEndOffset: 8}))
+	requireErrorText(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}), "has reached offset 8")
+	segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{AcceptsLoss: true}))
 }
 
 func TestSupersedingForkHasAllThatTheArchiveShows(t *testing.T) {

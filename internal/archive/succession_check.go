@@ -47,6 +47,23 @@ func (r *Reader) checkOtherSuccessors(ctx context.Context, clusterID event.Clust
 		"`quorlog restore --supersede` now, which supersedes both", otherID, clusterID)
 }
 
+// checkPlannedEnd fails if a restored cluster supersedes a parent whose manifest shows events that the plan of the restore did not.
+func (a *Archiver) checkPlannedEnd(ctx context.Context, lineage Lineage) error {
+	if lineage.Purpose != PurposeSupersede {
+		return nil
+	}
+	manifest, err := a.reader.ReadManifest(ctx, lineage.ParentID)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if manifest.GetEndOffset() <= lineage.PlannedEndOffset {
+		return nil
+	}
+	return fmt.Errorf("the archive %s shows that cluster %s has reached offset %d, and the restore knew of no event from offset %d on, as when that "+
+		"cluster has run since; restore it again, or pass --accept-loss to drop those events and any token revocations among them",
+		a.config.Store, lineage.ParentID, manifest.GetEndOffset(), lineage.PlannedEndOffset)
+}
+
 // CheckForkEnd fails if a fork with lineage supersedes a parent whose archive shows batches after lastIndex, the end of the fork's log.
 // A fork reads no object, so it would lose their events and token revocations.
 func (a *Archiver) CheckForkEnd(ctx context.Context, lineage Lineage, lastIndex event.Index) error {

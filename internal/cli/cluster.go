@@ -34,6 +34,7 @@ this changes nothing and prints that cluster's ID.`,
 	}
 	connection, order := addConnectionFlags(command), service.ClusterCommand{Action: service.ActionCreate}
 	command.Flags().BoolVar(&order.SharesArchive, "share-archive", false, "start an empty log although the voters' archive holds another cluster")
+	command.Flags().BoolVar(&order.AcceptsLoss, "accept-loss", false, "supersede the old cluster although it has acknowledged events since the restore")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runFormation(command, connection, &clusterCreation{connection: connection, order: order})
 	}

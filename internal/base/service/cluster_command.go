@@ -16,6 +16,8 @@ type ClusterCommand struct {
 	Action ClusterAction `json:"action"`
 	// SharesArchive permits an archive that already holds another cluster.
 	SharesArchive bool `json:"shares_archive,omitempty"`
+	// AcceptsLoss permits a restored log that supersedes a cluster with events that the restore did not know of.
+	AcceptsLoss bool `json:"accepts_loss,omitempty"`
 	// Fork is set for ActionCheckFork and ActionFork.
 	Fork *Fork `json:"fork,omitempty"`
 	// SupersededBy is the cluster ID that ActionResume overrides.

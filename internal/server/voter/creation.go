@@ -67,7 +67,7 @@ func (r *creation) createCluster(ctx context.Context, command service.ClusterCom
 	case !r.pinnedID.IsZero():
 		return problem.Errorf(problem.InvalidRequest, pinnedVoterWarning, r.pinnedID)
 	case c.tieredLog.archiver != nil:
-		if err := c.tieredLog.archiver.CheckNewCluster(ctx, r.restoredTail, command.SharesArchive); err != nil {
+		if err := c.tieredLog.archiver.CheckNewCluster(ctx, r.restoredTail, command); err != nil {
 			return problem.Errorf(problem.InvalidRequest, "%v", err)
 		}
 	}

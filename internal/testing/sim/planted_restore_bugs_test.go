@@ -30,6 +30,8 @@ var plantedRestoreBugs = []struct {
 		"otherID.IsZero()", "true"}},
 	{"TestSupersedingForkHasAllThatTheArchiveShows", plantedBug{"fork-drops-archived-batches", "archive/succession_check.go",
 		"endIndex <= lastIndex && ", ""}},
+	{"TestEventsAfterTheRestoreNeedAcceptsLoss", plantedBug{"creation-drops-later-events", "archive/succession_check.go",
+		"manifest.GetEndOffset() <= lineage.PlannedEndOffset", "true"}},
 	{"TestSupersedeIsRefusedWhileAVoterAnswers", plantedBug{"answering-parent-is-superseded", "server/voter/restore/clusters.go",
 		"slices.Contains(supersededIDs, clusterID)", "false"}},
 

@@ -107,18 +107,19 @@ func (s *selection) listSuccessors() []event.ClusterID {
 	return slices.SortedFunc(slices.Values(foundIDs[1:]), func(a, b event.ClusterID) int { return bytes.Compare(a[:], b[:]) })
 }
 
-// buildLineage returns the lineage of the restored cluster, whose log ends at endOffset.
-func (s *selection) buildLineage(purpose archive.Purpose, endOffset event.Offset) archive.Lineage {
-	lineage := archive.Lineage{ParentID: s.clusterID, ForkOffset: endOffset, Purpose: purpose}
+// buildLineage returns the lineage of the restored cluster. A rehearsal's does not depend on the manifests, which may still change.
+func (s *selection) buildLineage(purpose archive.Purpose, plan *Result) archive.Lineage {
+	lineage := archive.Lineage{ParentID: s.clusterID, ForkOffset: plan.EndOffset, Purpose: purpose}
 	if purpose == archive.PurposeSupersede {
 		lineage.EarlierSuccessorIDs = s.listSuccessors()
+		lineage.PlannedEndOffset = max(plan.AvailableEndOffset, s.manifests[s.clusterID].GetEndOffset())
 	}
 	return lineage
 }
 
 // checkSupersededStopped keeps a wrong archive.PurposeSupersede in a drill from ending production.
 func (s *selection) checkSupersededStopped(ctx context.Context, reader *archive.Reader, config Config) error {
-	supersededIDs, addresses := s.buildLineage(config.Purpose, 0).ListSupersededIDs(), map[string]bool{}
+	supersededIDs, addresses := append(s.listSuccessors(), s.clusterID), map[string]bool{}
 	for _, clusterID := range supersededIDs {
 		for _, voter := range s.manifests[clusterID].Voters {
 			addresses[voter.Address] = true

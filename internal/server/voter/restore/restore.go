@@ -112,7 +112,7 @@ func (s *selection) finishOutput(ctx context.Context, reader *archive.Reader, co
 	}
 	result.ArchivedEndOffset, result.ObjectCount, result.TotalBytes = built.lastObject.End.EndOffset, built.lastObject.Number, catalog.TotalBytes
 	result.DeniedObjects = slices.Sorted(slices.Values(s.deniedKeys))
-	err = built.finish(ctx, s.buildLineage(config.Purpose, result.EndOffset), catalog)
+	err = built.finish(ctx, s.buildLineage(config.Purpose, result), catalog)
 	result.IsRestored = err == nil
 	return err
 }
