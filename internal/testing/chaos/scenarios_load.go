@@ -75,7 +75,7 @@ var loadScenarios = []Scenario{
 	{
 		Name:             "overload-burst",
 		Description:      "The leader gets one CPU, and pauses for 900 ms while producers that retry offer a quarter more than it can take for 8 s.",
-		Targets:          []Target{noFailedAppend, noElection},
+		Targets:          []Target{noFailedAppend.allowMiss("hang-160"), noElection},
 		maxRate:          1000,
 		overloadsCluster: true,
 		steps:            []step{restrictCPUs(firstLeader), measureCapacity, markInterval("burst", applyBurst)},

@@ -56,7 +56,7 @@ func printRows(table io.Writer, scenario Scenario, results []Result) {
 				worst = values[0]
 			}
 			if verdict = target.String(); target.measureExcess(worst) > 0 {
-				verdict += " MISSED"
+				verdict = strings.TrimSpace(verdict + " MISSED " + target.OpenBugID)
 			}
 		}
 		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\n", heading, name, values[len(values)/2], worst, verdict)

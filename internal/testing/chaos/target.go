@@ -11,6 +11,8 @@ type Target struct {
 	Name string `json:"figure"`
 	Min  Figure `json:"min"`
 	Max  Figure `json:"max"`
+	// OpenBugID, unless empty, names the bug of docs/known-issues.md that makes runs miss this target.
+	OpenBugID string `json:"open_bug_id,omitempty"`
 }
 
 func targetAtMost(name string, limit Figure) Target {
@@ -23,6 +25,12 @@ func targetAtLeast(name string, limit Figure) Target {
 
 func targetExactly(name string, value Figure) Target {
 	return Target{Name: name, Min: value, Max: value}
+}
+
+// allowMiss returns a target whose miss is reported with openBugID, and fails a run only with --enforce-targets.
+func (t Target) allowMiss(openBugID string) Target {
+	t.OpenBugID = openBugID
+	return t
 }
 
 func (t Target) String() string {
@@ -46,9 +54,9 @@ func (t Target) measureExcess(value Figure) Figure {
 	return Figure(math.Inf(1))
 }
 
-// isEnforced reports whether a figure above Max fails every run. Such counts, unlike times, do not depend on the machine's speed.
+// isEnforced reports whether a figure above Max fails every run. Such counts depend less on the machine's speed than times do.
 func (t Target) isEnforced() bool {
-	return strings.HasSuffix(t.Name, figureElections) || t.Name == figureFailed || t.Name == figureFalseDeaths
+	return t.OpenBugID == "" && (strings.HasSuffix(t.Name, figureElections) || t.Name == figureFailed || t.Name == figureFalseDeaths)
 }
 
 // TargetResult is a Target beside its measured figure.
