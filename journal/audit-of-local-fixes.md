@@ -46,7 +46,7 @@ would also match two attempts of a client with a 2 s deadline, which is ordinary
 
 ## Not reached
 
-- A full token list was only read, not filled.
+- Renewal with a full token list was only read. Of 28 related cases, 27 passed with the fixes. `expired_tokens_make_no_room`, which needs 271 CPU-seconds, reached its timeout of 300 s on these CPUs.
 - The simulator's rewritten scripts and planted bugs, the chaos scenarios and the remaining ported cases were judged from their descriptions.
 - Read but not run: the command of v0.3.0 drops the CA's generation from a rotated `authority.json`, after which members refuse new certificates. The upgrade steps forbid that, and nothing enforces it.
 - Read but not run: an import does not find a copy that v0.3.0 made, if a restore of the source has since changed the record's offset. The docs now say so.
