@@ -76,3 +76,7 @@ A member still infers the queue from latencies. Flow control that the leader sta
 - Refusals state no retry delay on the native protocol, and uploads of HTTP lines do not check their connection.
 - The cases of hang-3 and hang-330 still fail, with no receipt after the load; that of hang-3 does the same before these changes. Both end with the client refusing its own attempts.
   The two cases of crash-2 passed in one run on 8 idle CPUs. Nothing here addresses its cause, so it is listed as intermittent.
+
+## The collapse at full size
+
+The question for 17 machines: with the changes below, does goodput stay near the capacity at 700,000 appends a second, and what do they cost at 350,000?
