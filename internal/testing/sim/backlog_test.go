@@ -67,6 +67,7 @@ func (l *retryingLoad) applyLoad(loadFactor float64, duration time.Duration) (go
 // limitRequestRate puts one queue between all gateways and the voters. The leader cannot see it, and duplicates occupy it too.
 func (l *retryingLoad) limitRequestRate() {
 	var idleAt clock.Instant
+	l.statesInterceptedSendTimes = true
 	l.interceptRequest = func(transmit func()) bool {
 		idleAt = max(idleAt, l.now).Add(time.Second / time.Duration(l.capacity))
 		l.schedule(idleAt.Sub(l.now), transmit)

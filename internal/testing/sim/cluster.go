@@ -68,6 +68,8 @@ type cluster struct {
 	interceptMessage func(envelope) bool
 	// interceptRequest does the same for an uplink's request, which transmit sends.
 	interceptRequest func(transmit func()) bool
+	// statesInterceptedSendTimes gives intercepted requests a send time. Without one, a copy can commit after any delay, as from a member of wire version 3.
+	statesInterceptedSendTimes bool
 
 	// interceptAssignment does the same for a leader's proposal.
 	interceptAssignment func(raft.Assignment) bool

@@ -135,7 +135,7 @@ func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 	}
 	for _, send := range effects.Sends {
 		target := u.getVoter(send.Voter)
-		if !send.Request.IsIndirect {
+		if !send.Request.IsIndirect && (c.interceptRequest == nil || c.statesInterceptedSendTimes) {
 			send.Request.SendTime = target.getTime()
 		}
 		transmit := func() { u.sendRequest(target, send.Request) }
