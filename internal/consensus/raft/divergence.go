@@ -40,9 +40,14 @@ func (r *Replica) isAheadOfTrustedPeers(reports *[MaxVoters]report) bool {
 }
 
 // isContradicted reports whether a peer has committed a batch that this log lacks, although the
-// leader that wrote its end must have had that batch.
+// leader that wrote its end must have had that batch, or the most up-to-date log of all voters must have it.
 func (r *Replica) isContradicted(id VoterID) bool {
 	peer, own := &r.contacts[id], r.log.getLast()
-	return r.isInContact(id) && own.Term >= peer.term && peer.commit.Index >= r.log.base.Index &&
+	return r.isInContact(id) && (own.Term >= peer.term || r.isBehindNoVoter()) && peer.commit.Index >= r.log.base.Index &&
 		!own.IsBehind(peer.commit) && !r.log.contains(peer.commit)
+}
+
+func (r *Replica) isBehindNoVoter() bool {
+	own := r.log.getLast()
+	return r.countPeers(func(id VoterID) bool { return !r.isInContact(id) || own.IsBehind(r.contacts[id].last) }) == 0
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
-// Epoch names a cold start: a fence without a trusted report, which needs every voter. It is the nonce of the process that fenced.
+// Epoch names a cold start: a fence without a verified voter's report, which needs every voter or an attestation. It is the nonce of the process that fenced.
 //
 // A block-level clone of the cluster has no markers, so it begins with a cold start that the original's voters never stored.
 // Zero means that the directory has not run at wire.FeatureLevel4.
@@ -14,6 +14,14 @@ type Epoch uint64
 
 // firstEpoch precedes the first cold start. Every voter knows it without a write, so a power cut cannot leave it with one witness.
 const firstEpoch Epoch = 1
+
+// completeEpochBit is set in every nonce. It is clear in the epoch of an attested cold start, which only a majority has stored.
+// A reporter cannot know yet which kind it stores, so comparisons ignore the bit.
+const completeEpochBit Epoch = 1
+
+func (e Epoch) isAttested() bool { return e != 0 && e&completeEpochBit == 0 }
+
+func (e Epoch) matches(other Epoch) bool { return e|completeEpochBit == other|completeEpochBit }
 
 // maxKnownEpochCount lets the epochs fit a state file. A cold start adds about one for each voter.
 const maxKnownEpochCount = 96
@@ -27,7 +35,7 @@ type Epochs struct {
 }
 
 func (e *Epochs) contains(epoch Epoch) bool {
-	return epoch <= firstEpoch || epoch == e.Current || slices.Contains(e.Known[:], epoch)
+	return epoch <= firstEpoch || epoch == e.Current || slices.ContainsFunc(e.Known[:], epoch.matches)
 }
 
 // merge adds lists, which each have their newest epoch first. It interleaves them, so that an outdated list displaces
@@ -43,7 +51,7 @@ func (e *Epochs) merge(inUse []Epoch, lists ...[]Epoch) {
 		}
 	}
 	for i := len(merged) - 1; len(merged) > maxKnownEpochCount; i-- {
-		if merged[i] != e.Current && !slices.Contains(inUse, merged[i]) {
+		if !merged[i].matches(e.Current) && !slices.ContainsFunc(inUse, merged[i].matches) {
 			merged = slices.Delete(merged, i, i+1)
 		}
 	}
@@ -99,8 +107,8 @@ func (r *Replica) setEpoch(epoch Epoch) {
 }
 
 func (r *Replica) addKnownEpoch(epoch Epoch) {
-	if epoch > firstEpoch && !slices.Contains(r.state.Epochs.Known[:], epoch) {
-		r.state.Epochs.merge(r.epochProof.statedEpochs[:], []Epoch{epoch})
+	if epoch > firstEpoch && !slices.ContainsFunc(r.state.Epochs.Known[:], epoch.matches) {
+		r.state.Epochs.merge(r.epochProof.statedEpochs[:], []Epoch{epoch | completeEpochBit})
 	}
 }
 
@@ -112,11 +120,11 @@ func (r *Replica) adoptInitialEpoch(epoch Epoch) {
 	}
 }
 
-// inheritEpoch takes the epoch of the first trusted peer that a recovering process hears, and of trusted reports. The write precedes
+// inheritEpoch takes the epoch of the first verified peer that a recovering process hears, and of such peers' reports. The write precedes
 // those of that peer's batches and incarnations, so a directory that receives them in a clone has the clone's epoch.
 func (r *Replica) inheritEpoch(message *Message) {
 	r.adoptInitialEpoch(message.Epoch)
-	isSource := message.Flags.Has(FlagTrusted) && (!r.epochProof.hasInherited || message.Kind == KindFenceReply)
+	isSource := message.Flags.Has(FlagVerified) && (!r.epochProof.hasInherited || message.Kind == KindFenceReply)
 	if isSource && !r.isFenced() && message.Epoch != 0 && message.Epoch != r.state.Epochs.Current {
 		r.epochProof.hasInherited = true
 		r.setEpoch(message.Epoch)
@@ -132,17 +140,42 @@ func (r *Replica) observeEpoch(message *Message) {
 	}
 }
 
-// updateEpochs follows a complete fence. It starts an epoch only if every peer has stored it, which an untrusted one does before it reports.
+// storeRequesterEpoch precedes a report to a fence that may be a cold start.
+func (r *Replica) storeRequesterEpoch(fence *Message) {
+	if r.phase != PhaseVerified && r.hasEpoch() {
+		r.epochProof.requesterEpochs[fence.From] = Epoch(fence.Nonce)
+		r.addKnownEpoch(Epoch(fence.Nonce))
+	}
+}
+
+// updateEpochs follows a complete fence, and starts an epoch if that was a cold start.
 func (r *Replica) updateEpochs(reports *[MaxVoters]report) {
 	if !r.hasEpoch() {
 		return
+	}
+	if r.hasTrustedPeers(reports) {
+		r.discardStoredEpochs()
 	}
 	var lists [][]Epoch
 	for _, reply := range reports {
 		lists = append(lists, reply.knownEpochs)
 	}
 	r.state.Epochs.merge(r.epochProof.statedEpochs[:], lists...)
-	if r.countPeers(func(id VoterID) bool { return slices.Contains(reports[id].knownEpochs, Epoch(r.nonce)) }) == len(r.peerIDs) {
+	hasStoredNonce := func(id VoterID) bool { return slices.Contains(reports[id].knownEpochs, Epoch(r.nonce)) }
+	switch {
+	case r.countPeers(hasStoredNonce) == len(r.peerIDs):
 		r.setEpoch(Epoch(r.nonce))
+	case r.isMajorityWithSelf(hasStoredNonce) && r.countPeers(func(id VoterID) bool { return reports[id].flags.Has(FlagVerified) }) == 0:
+		r.setEpoch(Epoch(r.nonce) &^ completeEpochBit)
+	}
+}
+
+// discardStoredEpochs drops the known epochs that only this disk states; a trusted majority lists every true one. The directory
+// may have reported to a clone's cold start without recovering there, and would become a trusted witness of that clone.
+func (r *Replica) discardStoredEpochs() {
+	r.state.Epochs.Known = [maxKnownEpochCount]Epoch{}
+	r.addKnownEpoch(r.state.Epochs.Current)
+	for _, epoch := range r.epochProof.requesterEpochs {
+		r.addKnownEpoch(epoch)
 	}
 }

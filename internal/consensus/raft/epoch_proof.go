@@ -3,8 +3,8 @@ package raft
 // epochProof shows that a directory without a marker did not run in a clone of the cluster. Until then the voter
 // exchanges only KindEpochQuery and KindEpochReply, so a clone's terms, batches and incarnations reach no other voter.
 //
-// Every voter stored a true epoch and only a minority has lost it, so majority-1 peers list the epoch of an intact directory.
-// A clone's directory is a lost disk itself, so at most majority-2 running peers are its witnesses.
+// Every voter stored a complete epoch and only a minority has lost it, so majority-1 peers list the epoch of an intact directory.
+// A clone's directory is a lost disk itself, so at most majority-2 running peers list its epoch or have a new directory.
 type epochProof struct {
 	isConfirmed, hasInherited bool
 	// round numbers this process's queries.
@@ -12,6 +12,8 @@ type epochProof struct {
 	answers [MaxVoters]epochAnswer
 	// statedEpochs has the epoch in each peer's latest message.
 	statedEpochs [MaxVoters]Epoch
+	// requesterEpochs has the last that this process stored for each peer's fence.
+	requesterEpochs [MaxVoters]Epoch
 }
 
 // epochAnswer is the latest reply of one process, which ran when each query after firstRound, through lastRound, was sent.
@@ -52,7 +54,7 @@ func (r *Replica) handleEpochReply(reply *Message) {
 		r.announced = Incarnation{}
 		r.adoptInitialEpoch(reply.Epoch)
 		r.confirmEpoch()
-	case isNew && reply.Flags.Has(FlagGranted):
+	case isNew && r.isWitness(reply.From):
 		r.sendEpochQueries()
 	}
 }
@@ -69,9 +71,18 @@ func (r *Replica) hasSimultaneousWitnesses() bool {
 	return r.countPeers(func(candidate VoterID) bool {
 		round := answers[candidate].lastRound
 		return r.isMajorityWithSelf(func(id VoterID) bool {
-			return answers[id].flags.Has(FlagGranted) && answers[id].firstRound < round && round <= answers[id].lastRound
+			return r.isWitness(id) && answers[id].firstRound < round && round <= answers[id].lastRound
 		})
 	}) > 0
+}
+
+// isWitness is also true for a peer with an empty or copied directory, which is certainly a lost disk. For a complete epoch
+// such peers only add to one that lists it, so that a clone's directory stays out even beside too many empty ones.
+func (r *Replica) isWitness(id VoterID) bool {
+	isListed := func(id VoterID) bool { return r.epochProof.answers[id].flags.Has(FlagGranted) }
+	flags := r.epochProof.answers[id].flags
+	hasNewDirectory := flags.Has(FlagProvisional) && flags.Has(FlagLostData)
+	return isListed(id) || hasNewDirectory && (r.state.Epochs.Current.isAttested() || r.countPeers(isListed) > 0)
 }
 
 // countDenials counts the running peers that lack this voter's epoch, and whose flags satisfy predicate.

@@ -46,7 +46,7 @@ func (r *Replica) handleInvitation(invitation *Message) {
 	if isAddressed && !r.admitCluster(invitation) {
 		return
 	}
-	if isAddressed && !r.isEpochConfirmed() && slices.Contains(invitation.KnownEpochs, r.state.Epochs.Current) {
+	if isAddressed && !r.isEpochConfirmed() && slices.ContainsFunc(invitation.KnownEpochs, r.state.Epochs.Current.matches) {
 		r.confirmEpoch()
 	}
 	// A former owner that reaches none of its peers is still verified, and learns of its successor only here.

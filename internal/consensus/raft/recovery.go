@@ -71,7 +71,9 @@ func (r *Replica) AttestIntact() {
 	wasTrusted := r.isTrusted()
 	// The incarnation of an untrusted process wins ties, so it must not complete a fence that counts this disk.
 	r.recovery.isIntact, r.recovery.isAttested = true, true
-	if r.phase == PhaseFencing && !wasTrusted {
+	if r.state.Epochs.Current.isAttested() && !r.isEpochConfirmed() {
+		r.confirmEpoch() // The other voters of this majority may not have run since that epoch began.
+	} else if r.phase == PhaseFencing && !wasTrusted {
 		r.startAsking()
 	}
 }
@@ -81,7 +83,7 @@ func (r *Replica) IsAttested() bool {
 	return r.recovery.isAttested && r.phase != PhaseVerified && r.isTrusted()
 }
 
-// isTrusted requires witnesses of the epoch even with an attestation. A majority of intact voters has them.
+// isTrusted requires witnesses of a complete epoch even with an attestation. A majority of intact voters has them.
 func (r *Replica) isTrusted() bool {
 	return r.phase == PhaseVerified || r.recovery.isIntact && r.mayBeIntact() && r.isEpochConfirmed() && !r.isFromOldRelease()
 }
@@ -277,9 +279,7 @@ func (r *Replica) announceIncarnation() {
 // An untrusted reply counts only in a set of all voters, so it can wait until each had a chance to contradict it.
 func (r *Replica) handleFence(message *Message) {
 	if r.mayReport() && (r.isTrusted() || r.countPeers(r.isInContact) == len(r.peerIDs)) && r.recovery.fenceRequests[message.From] == 0 {
-		if !r.isTrusted() && r.hasEpoch() {
-			r.addKnownEpoch(Epoch(message.Nonce))
-		}
+		r.storeRequesterEpoch(message)
 		r.recovery.fenceRequests[message.From] = r.persistState()
 	}
 }

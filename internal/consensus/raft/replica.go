@@ -127,7 +127,7 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 		r.phase, r.epochProof.isConfirmed = PhaseVerified, true
 		r.awaitLeader(startupDelay)
 	default:
-		r.recovery.isIntact, r.recovery.isAttested = config.IsAttested, config.IsAttested
+		r.recovery.isIntact, r.recovery.isAttested, r.epochProof.isConfirmed = config.IsAttested, config.IsAttested, config.IsAttested
 		r.startAsking()
 	}
 	return r

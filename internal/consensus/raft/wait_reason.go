@@ -97,10 +97,10 @@ func (r *Replica) findDiskWaitReason() WaitReason {
 	return WaitReasonUnprovenDisk
 }
 
-// findEpochWaitReason does not blame this directory for the denials of a majority with known losses. It may have the last copy of the log.
+// findEpochWaitReason does not blame this directory for the denials of voters with known losses. It may have the last copy of the log.
 func (r *Replica) findEpochWaitReason() WaitReason {
 	lostCount := r.countDenials(func(flags Flags) bool { return flags.Has(FlagLostData) })
-	deniedCount := r.countDenials(func(Flags) bool { return true })
+	deniedCount := r.countDenials(func(flags Flags) bool { return !flags.Has(FlagLostData) })
 	switch {
 	case lostCount >= r.majority:
 		return WaitReasonLostMajority

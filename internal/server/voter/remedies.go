@@ -72,7 +72,8 @@ var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonAssignment: {text: "this voter has a new data directory, and waits for the leader to assign it its slot; " +
 		"if that lasts, stop any other process at this address, and follow the other voters' warnings"},
 	raft.WaitReasonClonedDirectory: {text: "this voter's data directory has run in a clone of the cluster, which most voters never knew; " +
-		"restart this voter with its own directory or an empty one. If instead most voters have lost their disks, run `quorlog restore`"},
+		"restart this voter with its own directory or an empty one. If you know that this is its own, keep it, because it may have the last copy " +
+		"of acknowledged events: another voter's disk then comes from an image, so empty that one, or else run `quorlog restore`"},
 	raft.WaitReasonNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},
 	raft.WaitReasonUnconfirmedLog: {text: "this voter's log ends in batches that the other voters do not have; if that lasts beyond an election, its data " +
 		"directory comes from a copy of the cluster, so restart it with its own directory or an empty one"},

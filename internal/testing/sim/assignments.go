@@ -170,7 +170,29 @@ func (c *cluster) completeAssignments() {
 		}
 		hasHadOtherDirectory := c.hasInterruptedClone || v.disk.hasHadRival || v.disk.hasBeenReplaced
 		if v.getWaitReason() == raft.WaitReasonSupersededDisk && hasHadOtherDirectory && v.isAttestable() {
+			c.hasNeededOperator = true
 			v.applyReplicaInput(func(clock.Instant) { v.replica.AttestIntact() })
 		}
+		c.emptyImageBeside(v)
 	}
 }
+
+// emptyImageBeside is an operator who empties a rolled-back disk that has left the attested epoch of the intact voter v without witnesses.
+func (c *cluster) emptyImageBeside(v *voter) {
+	epoch := v.disk.state.Epochs.Current
+	isNoWitness := func(peer *voter) bool {
+		state := &peer.disk.state
+		return state.Vector[peer.id].Nonce != 0 && !slices.Contains(state.Epochs.Known[:], epoch|1)
+	}
+	if !v.isRunning || v.hasLostDisk() || v.summary.Phase != raft.PhaseAsking || !isAttestedEpoch(epoch) || c.countVoters(isNoWitness) < c.getMajority() ||
+		c.countVoters((*voter).isVerified) > 0 {
+		return
+	}
+	if index := slices.IndexFunc(c.voters, func(peer *voter) bool { return peer.disk.isLost && isNoWitness(peer) }); index >= 0 {
+		c.hasNeededOperator = true
+		c.voters[index].wipeDisk()
+		c.voters[index].start()
+	}
+}
+
+func isAttestedEpoch(epoch raft.Epoch) bool { return epoch != 0 && epoch%2 == 0 }

@@ -36,11 +36,18 @@ func (s *script) runClone(schedule func()) (clones []*vfs.Memory) {
 // The original then commits a batch, which no disk records as committed,
 // and its incarnations overtake the clone's. All voters end without power.
 func (s *script) runDrill(prepare func()) []*vfs.Memory {
-	clones := s.runClone(func() {
-		s.allowCandidates()
+	return s.runDrillAfter(func() {
 		prepare()
 		s.startAll()
 		s.waitForVerification(s.voters...)
+	})
+}
+
+// runDrillAfter is runDrill on the voters that startClone leaves verified.
+func (s *script) runDrillAfter(startClone func()) []*vfs.Memory {
+	clones := s.runClone(func() {
+		s.allowCandidates()
+		startClone()
 		for range 5 {
 			s.e.restartProcess()
 			s.allowCandidates(s.e)

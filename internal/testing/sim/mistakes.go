@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -33,8 +34,11 @@ func (v *voter) moveVolume(isReturning bool) {
 	v.address, d.runtime, d.bootCount, d.hasMarker = next.address, next.runtime, next.bootCount, false
 }
 
-// cloneEpoch is that of every clone, so that their directories are witnesses of each other.
-const cloneEpoch raft.Epoch = 2
+// All clones have one of these epochs, which match, so that their directories are witnesses of each other.
+const (
+	attestedCloneEpoch raft.Epoch = 2
+	cloneEpoch         raft.Epoch = 3
+)
 
 // rewriteDirectory returns a block-level clone of data after the write that modify returns.
 func (v *voter) rewriteDirectory(data *vfs.Memory, modify func(raft.DiskImage) raft.DiskWrite) *vfs.Memory {
@@ -59,10 +63,10 @@ func (v *voter) buildFileCopy(data *vfs.Memory) *vfs.Memory {
 	return copied
 }
 
-// buildForkedDirectory returns a clone of data after it ran in a clone of the cluster, where every voter took a new incarnation
-// and a leader wrote batchCount batches. With one batch, the directory knows of no further commit. With none, it has only
+// buildForkedDirectory returns a clone of data after it ran in a clone of the cluster, where every voter but absentVoters took a new
+// incarnation and a leader wrote batchCount batches. With one batch, the directory knows of no further commit. With none, it has only
 // reported to the others' fences, and has no epoch of its own. An empty data gives the directory of another cluster.
-func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int) *vfs.Memory {
+func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVoters ...*voter) *vfs.Memory {
 	c := v.cluster
 	c.hasInterruptedClone = c.hasInterruptedClone || batchCount == 0
 	return v.rewriteDirectory(data, func(image raft.DiskImage) raft.DiskWrite {
@@ -78,8 +82,14 @@ func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int) *vfs.Memo
 			state.HasLostData, state.IsSuperseded, increment = false, false, max(1, c.cloneNumberIncrement)
 			state.Term += drawElement[event.Term](c.random, 1, 5)
 			state.Epochs.Current = cloneEpoch
+			if len(absentVoters) > 0 {
+				state.Epochs.Current = attestedCloneEpoch
+			}
 		}
 		for id, cloned := range c.voters {
+			if slices.Contains(absentVoters, cloned) {
+				continue
+			}
 			stored := &state.Vector[id]
 			*stored = raft.Incarnation{Number: stored.Number + increment, Nonce: raft.Nonce(c.random.Uint64() | 1), Address: cmp.Or(stored.Address, cloned.address)}
 		}
@@ -160,7 +170,13 @@ func (f *faultInjector) misplaceDirectory() {
 	if source == target.disk.data && target.disk.state.Epochs.Current != 0 && f.drawChance(0.2) {
 		batchCount = 0
 	}
-	target.misplaceDirectory(target.buildForkedDirectory(source, batchCount))
+	var absentVoters []*voter
+	for range drawElement(f.random, 0, f.getMajority()-1) {
+		if absent := drawElement(f.random, f.voters...); absent != target {
+			absentVoters = append(absentVoters, absent)
+		}
+	}
+	target.misplaceDirectory(target.buildForkedDirectory(source, batchCount, absentVoters...))
 	f.scheduleUnlessStopped(0, target.start)
 	f.scheduleUndo(func() {
 		target.restoreOwnDirectory()

@@ -34,7 +34,7 @@ func forkE(s *script, batchCount int) {
 	s.e.misplaceDirectory(forked)
 }
 
-// eraseCloneEpoch leaves the stopped voter with the directory of a clone that started no epoch, as after a false attestation.
+// eraseCloneEpoch leaves the stopped voter with the directory of a clone that started no epoch, because it ran below feature level 4.
 func (v *voter) eraseCloneEpoch() {
 	v.disk.data = v.rewriteDirectory(v.disk.data, func(image raft.DiskImage) raft.DiskWrite {
 		image.State.Epochs.Current = 1
@@ -223,13 +223,24 @@ func TestEmptyVoterKeepsNoIncarnationOfAForkBesideRebootedVoters(t *testing.T) {
 
 // D takes its target from a set of all voters. Only then does E get the fork.
 func TestVoterDoesNotRestoreFromAForkThatArrivesAfterItsFence(t *testing.T) {
-	t.Run("with its epoch", func(t *testing.T) { runScript(t, func(s *script) { misplaceForkAfterFence(s, true) }) })
-	t.Run("without an epoch", func(t *testing.T) { runScript(t, func(s *script) { misplaceForkAfterFence(s, false) }) })
+	t.Run("of all voters", func(t *testing.T) { runScript(t, func(s *script) { misplaceForkAfterFence(s, func() {}) }) })
+	t.Run("of an attested majority", func(t *testing.T) { runScript(t, func(s *script) { misplaceForkAfterFence(s, func() {}, s.a, s.b) }) })
+	// This variant reaches the rule for a restore's source. Only its epoch would keep the directory out of a set of all voters.
+	t.Run("without an epoch", func(t *testing.T) {
+		runScript(t, func(s *script) {
+			misplaceForkAfterFence(s, func() {
+				s.e.eraseCloneEpoch()
+				s.holdMatching(func(sent envelope) bool {
+					return sent.Kind == raft.KindIncarnationQueryReply && (sent.sender == s.e || sent.receiver == s.e)
+				})
+			})
+		})
+	})
 }
 
-func misplaceForkAfterFence(s *script, hasEpoch bool) {
+func misplaceForkAfterFence(s *script, beforeStart func(), absentVoters ...*voter) {
 	s.e.kill()
-	forked := s.e.buildForkedDirectory(s.e.disk.data, 1)
+	forked := s.e.buildForkedDirectory(s.e.disk.data, 1, absentVoters...)
 	s.e.start()
 	s.holdMessages(raft.KindAppend, s.a, s.c, s.d)
 	s.commitAppend("after-the-copy")
@@ -244,13 +255,7 @@ func misplaceForkAfterFence(s *script, hasEpoch bool) {
 		return s.c.summary.Phase == raft.PhaseRestoring && s.d.summary.Phase == raft.PhaseRestoring
 	})
 	s.e.misplaceDirectory(forked)
-	if !hasEpoch {
-		// Nothing keeps such a directory out of a set of all voters, so it takes part in no fence.
-		s.e.eraseCloneEpoch()
-		s.holdMatching(func(sent envelope) bool {
-			return sent.Kind == raft.KindIncarnationQueryReply && (sent.sender == s.e || sent.receiver == s.e)
-		})
-	}
+	beforeStart()
 	s.e.start()
 	s.runFor(observationPeriod)
 	s.expectTrue(!s.c.isVerified() && !s.d.isVerified(), "C and D wait for a log that was reported")

@@ -45,6 +45,14 @@ var plantedIdentityBugs = []plantedBug{
 		"r.recovery.isIntact, r.recovery.isAttested = true, true", "r.recovery.isIntact, r.recovery.isAttested, r.epochProof.isConfirmed = true, true, true"},
 	{"denied-log-that-is-ahead-leaves-its-epoch", "consensus/raft/epoch_proof.go",
 		" && yieldsTo(r.log.getLast(), reply.Commit)", ""},
+	{"attested-cold-start-starts-no-epoch", "consensus/raft/epoch.go",
+		"r.setEpoch(Epoch(r.nonce) &^ completeEpochBit)", ""},
+	{"intact-voter-stores-no-epoch", "consensus/raft/epoch.go",
+		"r.phase != PhaseVerified && r.hasEpoch()", "!r.isTrusted() && r.hasEpoch()"},
+	{"recovered-directory-keeps-the-epochs-of-a-clone", "consensus/raft/epoch.go",
+		"\t\tr.discardStoredEpochs()", ""},
+	{"most-up-to-date-log-may-lack-a-committed-batch", "consensus/raft/divergence.go",
+		" || r.isBehindNoVoter()", ""},
 }
 
 // plantedAvailabilityBugs break no promise, so each names the script that must fail.
@@ -66,4 +74,10 @@ var plantedAvailabilityBugs = []struct {
 		"r.observeEpoch(message)", ""}, "TestOwnerLearnsTheEpochToWhichASecondProcessReported"},
 	{plantedBug{"recovered-voter-knows-no-earlier-epoch", "consensus/raft/epoch.go",
 		"append(lists, reply.knownEpochs)", "append(lists, reply.knownEpochs[:0])"}, "TestRecoveredVotersAreWitnesses"},
+	{plantedBug{"empty-directory-is-no-witness", "consensus/raft/epoch_proof.go",
+		"flags.Has(FlagProvisional) && flags.Has(FlagLostData)", "flags == 0"}, "TestEmptyVotersAreWitnessesBesideAnOwnerThatMissedTheEpoch"},
+	{plantedBug{"empty-directories-alone-confirm-a-complete-epoch", "consensus/raft/epoch_proof.go",
+		"r.countPeers(isListed) > 0", "true"}, "TestDirectoryOfACloneIsNotConfirmedByTwoEmptyOnes"},
+	{plantedBug{"second-attestation-needs-witnesses", "consensus/raft/recovery.go",
+		"r.state.Epochs.Current.isAttested() && !r.isEpochConfirmed()", "false"}, "TestAnotherMajorityResumesOnASecondAttestation"},
 }

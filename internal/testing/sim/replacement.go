@@ -42,7 +42,7 @@ func (v *voter) isContested() bool { return v.rival != nil }
 func (v *voter) hasMissedEpoch() bool {
 	return v.disk.hasHadRival && v.cluster.countVoters(func(peer *voter) bool {
 		epoch := peer.disk.state.Epochs.Current
-		return !peer.hasLostDisk() && epoch > cloneEpoch && !slices.Contains(v.disk.state.Epochs.Known[:], epoch)
+		return !peer.hasLostDisk() && !isAttestedEpoch(epoch) && epoch > cloneEpoch && !slices.Contains(v.disk.state.Epochs.Known[:], epoch)
 	}) > 0
 }
 

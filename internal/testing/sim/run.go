@@ -29,6 +29,8 @@ type Result struct {
 	ForwardedBatchCount int
 	// AssignmentCount counts the assignments that took a slot from its owner.
 	AssignmentCount int
+	// NeedsOperator is true if progress after the faults required an attestation, or that an image was emptied.
+	NeedsOperator bool
 }
 
 // RunSeed simulates one cluster under faults, heals it, and requires progress. It returns the
@@ -56,7 +58,7 @@ func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 	})
 	return Result{
 		Commit: c.checker.getCommit(), ElectionCount: len(c.checker.leaders), StepCount: c.stepCount, ForwardedBatchCount: c.forwardedBatchCount,
-		AssignmentCount: c.checker.assignments.replacementCount,
+		AssignmentCount: c.checker.assignments.replacementCount, NeedsOperator: c.hasNeededOperator,
 	}, err
 }
 

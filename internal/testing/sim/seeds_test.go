@@ -51,6 +51,9 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 					failureCount.Add(1)
 					t.Errorf("-first-seed %d -seeds 1: %v", seed, err)
 				}
+				if result.NeedsOperator {
+					t.Logf("seed %d needed an attestation or a wipe after the faults", seed)
+				}
 				eventCount.Add(uint64(result.Commit.EndOffset))
 				electionCount.Add(uint64(result.ElectionCount))
 				assignmentCount.Add(uint64(result.AssignmentCount))
