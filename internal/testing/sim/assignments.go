@@ -149,6 +149,17 @@ func (f *faultInjector) assignSlots() {
 	}
 }
 
+// Remedy is what an operator did, after the faults, to end a wait that docs/safety.md lists as a limit.
+type Remedy uint8
+
+const (
+	remedyNone Remedy = iota
+	remedyAttestationAfterClone
+	remedyAttestation
+	remedyWipe
+	remedyCount
+)
+
 // completeAssignments is an operator who leaves one machine for each slot, and assigns it. If no leader can do that, the
 // machine gets the slot's address. The only attestation is for an intact disk that another directory can have superseded.
 func (c *cluster) completeAssignments() {
@@ -170,7 +181,10 @@ func (c *cluster) completeAssignments() {
 		}
 		hasHadOtherDirectory := c.hasInterruptedClone || v.disk.hasHadRival || v.disk.hasBeenReplaced
 		if v.getWaitReason() == raft.WaitReasonSupersededDisk && hasHadOtherDirectory && v.isAttestable() {
-			c.hasNeededOperator = true
+			c.remedy = remedyAttestation
+			if c.hasInterruptedClone {
+				c.remedy = remedyAttestationAfterClone
+			}
 			v.applyReplicaInput(func(clock.Instant) { v.replica.AttestIntact() })
 		}
 		c.emptyImageBeside(v)
@@ -189,7 +203,7 @@ func (c *cluster) emptyImageBeside(v *voter) {
 		return
 	}
 	if index := slices.IndexFunc(c.voters, func(peer *voter) bool { return peer.disk.isLost && isNoWitness(peer) }); index >= 0 {
-		c.hasNeededOperator = true
+		c.remedy = remedyWipe
 		c.voters[index].wipeDisk()
 		c.voters[index].start()
 	}

@@ -95,6 +95,9 @@ func TestDirectoryThatOnlyReportedInACloneIsNoWitnessAfterItsRecovery(t *testing
 		s.d.start()
 		s.waitForVerification(s.d)
 		s.runFor(recoveryDelay)
+		// Each fence spreads the epochs that its reporters know.
+		applyToEach((*voter).rebootHost, s.voters...)
+		s.waitForVerification(s.voters...)
 
 		applyToEach((*voter).cutPower, s.voters...)
 		s.e.misplaceDirectory(clones[s.e.id])
@@ -130,8 +133,15 @@ func TestMostUpToDateLogDoesNotReportIfItLacksACommittedBatch(t *testing.T) {
 		s.e.kill()
 		forked := s.e.buildForkedDirectory(s.e.disk.data, 1)
 		s.e.start()
+		for range 3 {
+			applyToEach((*voter).rebootHost, s.b, s.c)
+			s.waitForVerification(s.b, s.c)
+			applyToEach((*voter).rebootHost, s.d, s.e)
+			s.waitForVerification(s.d, s.e)
+		}
 		s.commitAppend("after-the-copy")
 		s.holdMessages(raft.KindAppend, s.a, s.c, s.d)
+		s.c.disk.isCatchUpStalled, s.d.disk.isCatchUpStalled = true, true
 		s.commitAppend("records-that-commit")
 		s.holdMessages(raft.KindVoteReply, anyVoter, anyVoter)
 		s.a.restartProcess()
@@ -139,12 +149,6 @@ func TestMostUpToDateLogDoesNotReportIfItLacksACommittedBatch(t *testing.T) {
 		s.runUntil(10*observationPeriod, func() bool { return s.b.summary.Term > term+6 })
 		s.allowCandidates()
 		s.runFor(observationPeriod)
-		for range 3 {
-			applyToEach((*voter).rebootHost, s.a, s.b)
-			s.waitForVerification(s.a, s.b)
-			applyToEach((*voter).rebootHost, s.c, s.d)
-			s.waitForVerification(s.c, s.d)
-		}
 
 		applyToEach((*voter).cutPower, s.voters...)
 		s.e.misplaceDirectory(forked)

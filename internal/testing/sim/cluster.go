@@ -85,8 +85,7 @@ type cluster struct {
 	cloneNumberIncrement uint64
 	// hasInterruptedClone is true once a voter has had the directory of a clone that did not complete its cold start.
 	hasInterruptedClone bool
-	// hasNeededOperator is true once the operator has ended one of the waits that docs/safety.md lists as limits, after the faults.
-	hasNeededOperator bool
+	remedy              Remedy
 	// wrongClockNames lists the voters whose wall clocks were stepped.
 	wrongClockNames []string
 }

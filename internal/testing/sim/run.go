@@ -29,8 +29,7 @@ type Result struct {
 	ForwardedBatchCount int
 	// AssignmentCount counts the assignments that took a slot from its owner.
 	AssignmentCount int
-	// NeedsOperator is true if progress after the faults required an attestation, or that an image was emptied.
-	NeedsOperator bool
+	Remedy          Remedy
 }
 
 // RunSeed simulates one cluster under faults, heals it, and requires progress. It returns the
@@ -58,7 +57,7 @@ func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 	})
 	return Result{
 		Commit: c.checker.getCommit(), ElectionCount: len(c.checker.leaders), StepCount: c.stepCount, ForwardedBatchCount: c.forwardedBatchCount,
-		AssignmentCount: c.checker.assignments.replacementCount, NeedsOperator: c.hasNeededOperator,
+		AssignmentCount: c.checker.assignments.replacementCount, Remedy: c.remedy,
 	}, err
 }
 

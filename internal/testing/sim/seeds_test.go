@@ -41,6 +41,7 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 		maxFailureCount = 1
 	}
 	var startedCount, failureCount, eventCount, electionCount, stepCount, forwardedBatchCount, assignmentCount atomic.Uint64
+	var remedyCounts [remedyCount]atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
@@ -51,9 +52,7 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 					failureCount.Add(1)
 					t.Errorf("-first-seed %d -seeds 1: %v", seed, err)
 				}
-				if result.NeedsOperator {
-					t.Logf("seed %d needed an attestation or a wipe after the faults", seed)
-				}
+				remedyCounts[result.Remedy].Add(1)
 				eventCount.Add(uint64(result.Commit.EndOffset))
 				electionCount.Add(uint64(result.ElectionCount))
 				assignmentCount.Add(uint64(result.AssignmentCount))
@@ -65,6 +64,8 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 	workers.Wait()
 	t.Logf("%d seeds: %d steps, %d elections, %d committed events, %d forwarded batches, %d assignments",
 		*seedCount, stepCount.Load(), electionCount.Load(), eventCount.Load(), forwardedBatchCount.Load(), assignmentCount.Load())
+	t.Logf("remedies after the faults: %d attestations after an interrupted clone, %d other attestations, %d wipes of an image",
+		remedyCounts[remedyAttestationAfterClone].Load(), remedyCounts[remedyAttestation].Load(), remedyCounts[remedyWipe].Load())
 	if !t.Failed() && (eventCount.Load() < 50**seedCount || electionCount.Load() < 2**seedCount ||
 		*seedCount >= 100 && (forwardedBatchCount.Load() < *seedCount || 2*assignmentCount.Load() < *seedCount)) {
 		t.Error("the runs commit too few events, hold too few elections, forward too few batches or assign too few slots to test anything")
