@@ -178,8 +178,10 @@ func TestRecoveredVotersAreWitnesses(t *testing.T) {
 	})
 }
 
+// C and D are rolled back, because empty directories would be witnesses.
 func TestOwnerLearnsTheEpochToWhichASecondProcessReported(t *testing.T) {
 	runScript(t, func(s *script) {
+		applyToEach((*voter).saveDiskImage, s.c, s.d)
 		s.allowCandidates()
 		s.e.kill()
 		second := s.e.replaceMachine()
@@ -191,7 +193,8 @@ func TestOwnerLearnsTheEpochToWhichASecondProcessReported(t *testing.T) {
 		s.runFor(observationPeriod)
 
 		applyToEach((*voter).cutPower, s.voters...)
-		applyToEach((*voter).wipeDisk, s.c, s.d)
+		applyToEach((*voter).rollBackDisk, s.c, s.d)
+		s.runFor(settleDelay)
 		s.allowAllCandidates()
 		s.startAll()
 		s.waitForVerification(s.voters...)
