@@ -35,25 +35,28 @@ one append needs two round trips of 2 ms and a sync of 0.5 ms, and a third round
 
 Times in the histograms of members are upper bounds, in powers of two. "Half, 90%, last" are over the twelve hosts.
 
-| Offered a second | 70,000 | 210,000 | 350,000 | **700,000** |
-|---|---|---|---|---|
-| Time for the whole job; the limit is 12.01 s | 12.02 s | 12.02 s | 12.19 s | **Not finished.** In each of two runs, a quarter or more of the appends were still unanswered after 60 s. |
-| Connecting, ms: half, 90%, last | 205, 234, 295 | 162, 258, 267 | 160, 191, 325 | |
-| From the load's end to its last receipt, ms: half, 90%, last | 9, 14, 24 | 16, 23, 24 | 103, 181, 190 | No host finished |
-| Follower lag at p99, ms: half, 90%, last | 8, 123, 175 | 32, 121, 225 | 253, 2,166, 3,010 | |
-| One append at the producer, ms: p50, p99 | 13, 110 | 23, 93 | 131, 404 | 6,900 and 10,200 on one host in the 12th second |
-| Of that, from arrival at the gateway to its answer | 16, 64 | 32, 128 | 128, 512 | 512, 2,048 for each attempt |
-| Of that, from the batch's proposal to its commit | 8, 8 | 8, 32 | 32, 64 | 32, 128 |
-| Of that, one synced write | 2, 8 | 2, 8 | 2, 16 | 2, 16 |
-| Leader's cores: computing; in the kernel, mostly sending; idle; withheld | 1.5; 2.0; 3.5; 0.9 | 2.9; 1.9; 2.6; 0.3 | 4.3; 1.9; 1.5; 0.2 | 4.6; 2.0; 1.2; 0.1 |
-| Leader's link, MB/s in and out; its disk's busy time | 48, 58; 37% | 138, 161; 21% | 232, 141; 13% | 189, 108; 15% |
-| Another voter's cores, the same four, median | 0.3; 0.9; 6.4; 0.3 | 0.4; 1.0; 6.2; 0.1 | 0.4; 1.0; 6.2; 0.2 | 0.4; 1.0; 6.3; 0.2 |
-| A gateway host's cores, the same four, median | 1.0; 1.4; 4.9; 0.3 | 1.9; 2.3; 3.0; 0.3 | 2.7; 3.0; 1.5; 0.4 | 4.8; 2.4; 0.6; 0.1 |
-| Of those: 50 gateways; follower; generator | 1.6; 0.3; 0.5 | 2.5; 0.6; 1.0 | 3.0; 1.0; 1.4 | 4.1; 0.7; 1.7 |
-| Leader's profile: compressing; requests; confirming duplicates | | | 30%; 25%; 12% | 16%; 21%; 26% |
+| Offered a second | 70,000 | 210,000 | 350,000 | **700,000** | 700,000, [after the fixes](overload-collapse.md#a-second-collapse-at-full-size) |
+|---|---|---|---|---|---|
+| Time for the whole job; the limit is 12.01 s | 12.02 s | 12.02 s | 12.19 s | **Not finished.** In each of two runs, a quarter or more of the appends were still unanswered after 60 s. | 27.4 s |
+| Connecting, ms: half, 90%, last | 205, 234, 295 | 162, 258, 267 | 160, 191, 325 | | 197, 238, 318 |
+| From the load's end to its last receipt, ms: half, 90%, last | 9, 14, 24 | 16, 23, 24 | 103, 181, 190 | No host finished | 12,831, 13,327, 15,381 |
+| Follower lag at p99, ms: half, 90%, last | 8, 123, 175 | 32, 121, 225 | 253, 2,166, 3,010 | | 7,826, 12,586, 13,903 |
+| One append at the producer, ms: p50, p99 | 13, 110 | 23, 93 | 131, 404 | 6,900 and 10,200 on one host in the 12th second | 9,100, 18,300 |
+| Of that, from arrival at the gateway to its answer | 16, 64 | 32, 128 | 128, 512 | 512, 2,048 for each attempt | 256, 2,048 for each attempt |
+| Of that, from the batch's proposal to its commit | 8, 8 | 8, 32 | 32, 64 | 32, 128 | 64, 128 |
+| Of that, one synced write | 2, 8 | 2, 8 | 2, 16 | 2, 16 | 2, 16 |
+| Leader's cores: computing; in the kernel, mostly sending; idle; withheld | 1.5; 2.0; 3.5; 0.9 | 2.9; 1.9; 2.6; 0.3 | 4.3; 1.9; 1.5; 0.2 | 4.6; 2.0; 1.2; 0.1 | 5.0; 2.0; 0.8; 0.2 |
+| Leader's link, MB/s in and out; its disk's busy time | 48, 58; 37% | 138, 161; 21% | 232, 141; 13% | 189, 108; 15% | 329, 143; 16% |
+| Another voter's cores, the same four, median | 0.3; 0.9; 6.4; 0.3 | 0.4; 1.0; 6.2; 0.1 | 0.4; 1.0; 6.2; 0.2 | 0.4; 1.0; 6.3; 0.2 | 0.5; 1.2; 6.3; 0.0 |
+| A gateway host's cores, the same four, median | 1.0; 1.4; 4.9; 0.3 | 1.9; 2.3; 3.0; 0.3 | 2.7; 3.0; 1.5; 0.4 | 4.8; 2.4; 0.6; 0.1 | 4.2; 3.1; 0.4; 0.3 |
+| Of those: 50 gateways; follower; generator | 1.6; 0.3; 0.5 | 2.5; 0.6; 1.0 | 3.0; 1.0; 1.4 | 4.1; 0.7; 1.7 | 3.7; 1.0; 1.7 |
+| Leader's profile: compressing; requests; confirming duplicates | | | 30%; 25%; 12% | 16%; 21%; 26% | 30%; 36%; 1% |
 
 Each run up to 350,000 a second was verified and failed no append. v0.3.0 also held 350,000 a second on these machines, with a p50 of 51 ms and a p99 of 202 ms.
 Whether the higher figures above are noise or a cost of the overload fixes is not known.
+
+The last column is `63ca2c90`, on another set of such machines. It was verified, and failed no append. There, 350,000 a second had a p50 of 85 ms and a p99 of 262 ms, and v0.3.0 collapsed at that rate.
+Follower lag at p99 was worse than in the table, with 2,934, 4,673 and 5,214 ms, on hosts with 0.9 idle cores instead of 1.5. One run cannot tell whether the machines or the build caused that.
 
 ## Why the last ones were last
 
@@ -69,6 +72,6 @@ Whether the higher figures above are noise or a cost of the overload fixes is no
 
 The machines that matter are busy, so each needs less to do; moving slow hosts' work would only trim the p99 below the capacity.
 
-1. A duplicate must cost no more than a new append, or the collapse remains.
+1. A duplicate must cost no more than a new append, and every gateway must learn of an overload. [Both are done](overload-collapse.md#a-second-collapse-at-full-size).
 2. The leader spends 13.7 µs on an append, and has about 7 µs at the tenfold load, since the kernel and the tunnel then need 3 of its cores. Compression alone is 4 µs.
 3. The gateways spend 104 µs on an append, the generators 48 and the followers 34. Their hosts are 70% busy at half the tenfold load, so they are the next limit, and the generator is part of it.
