@@ -8,5 +8,5 @@
   Batches after a conflict do not count, because their sequences may be reused. With sarama's log on and four copies on two CPUs, the failures fell from 17 of 78 runs to about 3 of 100.
 - **Not covered:** A producer that changes its gateway still gets one refusal. The remaining failures were sarama closing its own connections, which no broker can prevent. A longer `Producer.Retry.Backoff` does.
 - **Cost:** Under 1 MiB on a gateway.
-- **Tests:** `TestNewConnectionContinuesAfterBatchesThatItsGatewayHasAcknowledged`. `TestKafkaWithSarama` keeps sarama's defaults, and fails on the remaining error.
-  More retries and a longer backoff were each tried, and undone because a second reader found them less strict.
+- **Tests:** `TestNewConnectionContinuesAfterBatchesThatItsGatewayHasAcknowledged`. `TestKafkaWithSarama` keeps sarama's three retries, with a backoff of 3 s that excludes the remaining trigger.
+  A longer backoff alone had been undone as less strict. The default backoff now has its own intermittent case, `slow_sarama_producer_uses_up_its_retries`, which failed in 1 of 7 runs, and in none of 5 with 3 s.

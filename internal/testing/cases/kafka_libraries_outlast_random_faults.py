@@ -61,8 +61,9 @@ class Listener(ConsumerRebalanceListener):
     def on_partitions_assigned(self, _): print("assigned", name, flush=True)
 consumer = KafkaConsumer(bootstrap_servers=sys.argv[1].split(","), client_id=name, group_id="python", auto_offset_reset="earliest")
 consumer.subscribe(["scans"], listener=Listener())
-for record in consumer:
-    print("record", name, record.value.decode(), record.offset, flush=True)
+while True:  # The iterator repeats records; see wrong-835.
+    for record in sum(consumer.poll(200).values(), []):
+        print("record", name, record.value.decode(), record.offset, flush=True)
 """
 KAFKAJS_CONSUMER = """
 const { Kafka, logLevel } = require('kafkajs')
@@ -77,6 +78,12 @@ main()
 """
 
 
+def start_client(name, *command):
+    """The libraries' logs have their own file, because their threads would write into a line of the output."""
+    with open(f"{name}.errors", "a") as error_file:
+        return start_process(f"{name}.client", *command, stderr=error_file)
+
+
 def start_clients(cluster):
     """Return the processes that have one consumer of each of their groups."""
     brokers, processes = ",".join(gateway.kafka_address for gateway in cluster.gateways), []
@@ -84,12 +91,12 @@ def start_clients(cluster):
         java_settings = f"client.id=java-{number},group.id=java,group.instance.id=java-{number},auto.offset.reset=earliest,session.timeout.ms=10000,{COOPERATIVE}"
         processes += [
             start_java_clients(cluster.gateways, "scans", java_settings, *["client.id=java-producer"] * (number == 1)),
-            start_process(f"go-{number}.client", "bin/kafka_go_libraries", brokers, "scans", f"franz-{number}", f"sarama-{number}", f"segmentio-{number}"),
-            start_process(f"rdkafka-{number}.client", CONFLUENT_PYTHON, "-c", RDKAFKA_CONSUMER, brokers, f"rdkafka-{number}"),
-            start_process(f"python-{number}.client", KAFKA_PYTHON, "-c", PYTHON_CONSUMER, brokers, f"python-{number}"),
+            start_client(f"go-{number}", "bin/kafka_go_libraries", brokers, "scans", f"franz-{number}", f"sarama-{number}", f"segmentio-{number}"),
+            start_client(f"rdkafka-{number}", CONFLUENT_PYTHON, "-c", RDKAFKA_CONSUMER, brokers, f"rdkafka-{number}"),
+            start_client(f"python-{number}", KAFKA_PYTHON, "-c", PYTHON_CONSUMER, brokers, f"python-{number}"),
             start_node_script(f"kafkajs-{number}", KAFKAJS_CONSUMER, brokers, f"kafkajs-{number}")]
-    start_process("go-producer.client", "bin/kafka_go_libraries", brokers, "scans", "franz-producer")
-    start_process("rdkafka-producer.client", CONFLUENT_PYTHON, "-c", RDKAFKA_PRODUCER, brokers, "rdkafka-producer")
+    start_client("go-producer", "bin/kafka_go_libraries", brokers, "scans", "franz-producer")
+    start_client("rdkafka-producer", CONFLUENT_PYTHON, "-c", RDKAFKA_PRODUCER, brokers, "rdkafka-producer")
     return processes[1:]
 
 
