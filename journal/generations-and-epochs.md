@@ -44,6 +44,8 @@ They replace takeovers, retirement, name ownership, the rules R10 to R12, refuta
 - A reboot takes one more round trip beside a verified peer, and two in a cold start.
 - A slot counts as a lost disk from the commit of an assignment until the new owner is verified. `--take-over` could end a wait after an abandoned replacement and two more losses. That is now three lost disks.
 
+[The audit](audit-of-recovery.md) later added epochs for attested cold starts, and found that the test of witnesses was not exact.
+
 ## Evidence
 
 The model has no violation in 32 searches of 29 million states, and each of the four rules of assignments is necessary there. A second search of 70,037 states shows that the test of epochs is exact.
