@@ -40,6 +40,9 @@ Each has at most two lost disks, and the five disks are equal. The first must ke
 until the operator empties the directories that are not current. The rule also waits if there is no x, because the same disks could then bring the clone's y into the original.
 Wipes do not cause the wait, because empty directories are witnesses. A second attestation confirms an attested epoch, so that any three intact voters can still resume.
 
+The first version of this fix was harmful, as a check on real processes showed. In the first history, C, D and E offered the attestation, and an operator who did not know of the image replaced
+y with it (loss-980). If C knew of its rollback, no status named the remedy (wrong-981). Voters that could form a majority without a peer whose attested epoch they lack now accept no attestation, and name both remedies.
+
 ## The changed fault tests
 
 | Change | Verdict |
@@ -66,4 +69,4 @@ The model has neither attested epochs nor empty witnesses. No new case runs thes
 
 ## Seeds
 
-SEEDS
+Before these fixes, 8,750 seeds passed.

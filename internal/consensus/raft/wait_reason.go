@@ -40,6 +40,9 @@ const (
 	WaitReasonOldRelease
 	// WaitReasonSupersededDisk is WaitReasonLostMajority for a disk that only looks like an old image. AttestIntact removes it from the count.
 	WaitReasonSupersededDisk
+	// WaitReasonUnknownAttestation means that running peers have an attested epoch that this voter lacks. They may have the last
+	// copies of committed batches, so no majority may be attested without them.
+	WaitReasonUnknownAttestation
 )
 
 // FindWaitReason returns the current wait reason and the voters whose absence causes it.
@@ -67,6 +70,8 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 		if waitReason = WaitReasonLostMajority; r.countsAsLost() && !r.state.HasLostData {
 			waitReason = WaitReasonSupersededDisk
 		}
+	case r.excludesAttestedPeer():
+		waitReason, isMissing = WaitReasonUnknownAttestation, r.hasUnknownAttestedEpoch
 	case r.countPeers(func(id VoterID) bool { return r.recovery.hasMissedFence[id] && r.isInContact(id) }) > 0:
 		isMissing = func(id VoterID) bool { return !r.isInContact(id) || r.recovery.hasMissedFence[id] }
 		if waitReason = WaitReasonUnansweredFence; !r.mayBeIntact() || r.isFromOldRelease() {
@@ -85,6 +90,18 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 		}
 	}
 	return waitReason, missing
+}
+
+func (r *Replica) hasUnknownAttestedEpoch(id VoterID) bool {
+	epoch := r.epochProof.statedEpochs[id]
+	return r.IsHeard(id) && !r.isInContact(id) && epoch.isAttested() && !r.state.Epochs.contains(epoch)
+}
+
+// excludesAttestedPeer reports whether a peer's attested epoch lacks witnesses because this directory is an image, or while a majority could be attested without that peer.
+func (r *Replica) excludesAttestedPeer() bool {
+	isAttestable := func(id VoterID) bool { return r.isInContact(id) && !r.contacts[id].flags.Has(FlagLostData) }
+	return r.phase == PhaseAsking && !r.isTrusted() && !r.wasProvisional() && r.countPeers(r.hasUnknownAttestedEpoch) > 0 &&
+		(r.countsAsLost() || r.isMajorityWithSelf(isAttestable))
 }
 
 func (r *Replica) findDiskWaitReason() WaitReason {

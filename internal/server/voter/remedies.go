@@ -74,6 +74,9 @@ var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonClonedDirectory: {text: "this voter's data directory has run in a clone of the cluster, which most voters never knew; " +
 		"restart this voter with its own directory or an empty one. If you know that this is its own, keep it, because it may have the last copy " +
 		"of acknowledged events: another voter's disk then comes from an image, so empty that one, or else run `quorlog restore`"},
+	raft.WaitReasonUnknownAttestation: {text: "these voters resumed on an attestation that this voter has no record of: MISSING. If that was in this " +
+		"cluster, they may have the last copies of acknowledged events, and a voter that resumed with them has since returned from an image; " +
+		"restart that voter with an empty data directory. If it was in a clone, restart them with their own directories or empty ones"},
 	raft.WaitReasonNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},
 	raft.WaitReasonUnconfirmedLog: {text: "this voter's log ends in batches that the other voters do not have; if that lasts beyond an election, its data " +
 		"directory comes from a copy of the cluster, so restart it with its own directory or an empty one"},

@@ -199,7 +199,7 @@ func (c *cluster) emptyImageBeside(v *voter) {
 		return state.Vector[peer.id].Nonce != 0 && !slices.Contains(state.Epochs.Known[:], epoch|1)
 	}
 	if !v.isRunning || v.hasLostDisk() || v.summary.Phase != raft.PhaseAsking || !isAttestedEpoch(epoch) || c.countVoters(isNoWitness) < c.getMajority() ||
-		c.countVoters((*voter).isVerified) > 0 {
+		c.countVoters(func(peer *voter) bool { return peer.getWaitReason() == raft.WaitReasonUnknownAttestation }) == 0 {
 		return
 	}
 	if index := slices.IndexFunc(c.voters, func(peer *voter) bool { return peer.disk.isLost && isNoWitness(peer) }); index >= 0 {

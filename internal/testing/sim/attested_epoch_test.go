@@ -34,7 +34,8 @@ func TestDirectoryOfAnAttestedCloneIsDenied(t *testing.T) {
 		s.startAll()
 		s.expectNoElection()
 		s.expectWaitReason(s.e, raft.WaitReasonClonedDirectory)
-		s.attestAsRequested(s.voters...)
+		s.expectWaitReason(s.a, raft.WaitReasonUnknownAttestation, s.e)
+		s.e.restartWiped()
 		s.commitAppend("next")
 	})
 }
@@ -72,7 +73,26 @@ func TestAttestedMajorityWaitsBesideAnImageUntilThatIsEmptied(t *testing.T) {
 		s.startAll()
 		s.expectNoElection()
 		s.expectWaitReason(s.a, raft.WaitReasonClonedDirectory)
+		s.expectWaitReason(s.c, raft.WaitReasonUnknownAttestation, s.a, s.b)
+		s.attestAsRequested(s.voters...)
+		s.expectNoElection()
 		s.c.restartWiped()
+		s.waitForVerification(s.voters...)
+	})
+}
+
+func TestKnownImageBesideAnAttestedMajorityNamesTheRemedy(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.commitOnAttestedMajority()
+		s.c.rollBackDisk()
+		s.c.disk.data = s.c.rewriteDirectory(s.c.disk.data, func(image raft.DiskImage) raft.DiskWrite {
+			image.State.HasLostData = true
+			return raft.DiskWrite{State: &image.State}
+		})
+		s.startAll()
+		s.expectNoElection()
+		s.expectWaitReason(s.c, raft.WaitReasonUnknownAttestation, s.a, s.b)
+		s.attestAsRequested(s.voters...)
 		s.waitForVerification(s.voters...)
 	})
 }

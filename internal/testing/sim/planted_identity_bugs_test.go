@@ -53,6 +53,8 @@ var plantedIdentityBugs = []plantedBug{
 		"\t\tr.discardStoredEpochs()", ""},
 	{"most-up-to-date-log-may-lack-a-committed-batch", "consensus/raft/divergence.go",
 		" || r.isBehindNoVoter()", ""},
+	{"majority-is-attested-without-the-last-copies", "consensus/raft/wait_reason.go",
+		" || r.isMajorityWithSelf(isAttestable))", " || false && r.isMajorityWithSelf(isAttestable))"},
 }
 
 // plantedAvailabilityBugs break no promise, so each names the script that must fail.
