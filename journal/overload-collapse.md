@@ -137,6 +137,8 @@ A member still infers the queue from latencies. Flow control that the leader sta
 - Uploads of HTTP lines do not check their connection. `Producer` ignores a stated retry delay, and HTTP's `Retry-After` is always 1 s.
 - A refusal still costs a gateway its decoding and its wait in the queue. Appends through a relay or another voter have no send time until their last hop.
 - A new leader has no digests of its predecessor's appends. On one shared CPU, an overloaded leader also counts as slow and transfers leadership, and goodput was then up to half lower for the rest of the run.
+- `backlog_beyond_the_leaders_cpu_collapses` failed once in five runs with the fixes, on CPUs that another test probably shared. Receipts fell from 42,000 to 9,500 a second in its last 6 s, with 7,300 unknown outcomes a second.
+  The run kept no logs. Three runs with forced transfers did not repeat it, so the cause is unknown. The first point of this list is a candidate, because there a commit takes several hundred milliseconds.
 - `go_retries_sustain_overload_after_burst` fails when its CPUs are saturated, with these changes (263 to 496 a second in four runs) and without them (89 and 305).
 - The cases of hang-3 and hang-330 still fail, with no receipt after the load; that of hang-3 does the same before these changes. Both end with the client refusing its own attempts.
   The two cases of crash-2 passed in one run on 8 idle CPUs. Nothing here addresses its cause, so it is listed as intermittent.
