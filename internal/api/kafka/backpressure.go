@@ -29,6 +29,8 @@ const (
 	headroomDivisor = 8
 	// overloadTimeout bounds each wait for memory, and the retries of each append.
 	overloadTimeout = time.Minute
+	// maxTimeoutDoublings leaves time for several attempts within overloadTimeout.
+	maxTimeoutDoublings = 2
 	// minRetryTimeout must remain for another attempt of an append with an answer. Less could turn its refusal into an unknown outcome.
 	minRetryTimeout = time.Second
 )
@@ -89,26 +91,27 @@ type retryingAppend struct {
 	run        *producerRun
 	request    event.Append
 	position   chain.Position
-	// deadline ends the retries, and also the last attempt unless isOnlyCopy.
+	// deadline ends the retries, and also the last attempt unless request.IsOnlyCopy.
 	deadline time.Time
-	// isOnlyCopy means that the producer has acks=0 and no idempotence.
-	isOnlyCopy bool
-	callback   service.AppendCallback
+	// unknownCount is the number of attempts with an unknown outcome. Each doubles the timeout of the next, which
+	// waits behind that copy on a slow link. With a constant timeout, the copies would fill the link and all expire.
+	unknownCount int
+	callback     service.AppendCallback
 }
 
 // submitAppend sends an append of pending, whose result is due at deadline unless nobody awaits it.
 func (c *connection) submitAppend(pending *pendingBatch, request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
 	submitted := &retryingAppend{connection: c, run: pending.run, request: request, position: position, deadline: deadline, callback: callback}
 	if pending.omitsAnswer && !pending.run.isIdempotent() {
-		submitted.isOnlyCopy, submitted.deadline = true, time.Now().Add(overloadTimeout)
+		submitted.request.IsOnlyCopy, submitted.deadline = true, time.Now().Add(overloadTimeout)
 	}
 	pending.run.retries.submitAppend(submitted)
 }
 
 func (a *retryingAppend) startAttempt() {
 	deadline := a.deadline
-	if a.isOnlyCopy {
-		deadline = time.Now().Add(service.DefaultTimeout)
+	if a.request.IsOnlyCopy {
+		deadline = time.Now().Add(service.DefaultTimeout << min(a.unknownCount, maxTimeoutDoublings))
 	}
 	a.request.AttemptNumber++
 	chain.Append(a.connection.Backend.Appender, a.request, a.position, deadline, a.finishAttempt)
@@ -116,10 +119,13 @@ func (a *retryingAppend) startAttempt() {
 
 func (a *retryingAppend) finishAttempt(receipt event.Receipt, err error) {
 	if err != nil && a.shouldRetry(err) && a.connection.serving.Err() == nil {
+		if errors.Is(err, problem.OutcomeUnknown) {
+			a.unknownCount++
+		}
 		a.run.retries.scheduleRetry(a)
 		return
 	}
-	if a.isOnlyCopy && err != nil && !errors.Is(err, problem.RequestIDConflict) {
+	if a.request.IsOnlyCopy && err != nil && !errors.Is(err, problem.RequestIDConflict) {
 		a.connection.hasAbandonedAppend.Store(true)
 	}
 	a.callback(receipt, err)
@@ -127,7 +133,7 @@ func (a *retryingAppend) finishAttempt(receipt event.Receipt, err error) {
 
 // shouldRetry is false for problem.NoQuorum, because its error, or closing the connection, moves the producer to another gateway.
 func (a *retryingAppend) shouldRetry(err error) bool {
-	if !a.isOnlyCopy {
+	if !a.request.IsOnlyCopy {
 		// After a failure in the run, the producer sends this batch again itself.
 		return errors.Is(err, problem.Overloaded) && a.run.successorError.Load() == nil && time.Until(a.deadline) >= minRetryTimeout
 	}

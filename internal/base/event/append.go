@@ -48,6 +48,9 @@ type Append struct {
 	// Timeout is the whole time that another member gave the leader, or 0. Part of it may have passed before the append arrived.
 	// It is neither stored nor encoded.
 	Timeout time.Duration
+	// IsOnlyCopy means that no client awaits the append or will send it again, so it is worth storing however late
+	// it reaches the leader. It is neither stored nor encoded.
+	IsOnlyCopy bool
 	// IsCallerGone, unless nil, reports whether the client has closed its connection. It must not block, and is neither stored nor encoded.
 	IsCallerGone func() bool
 }

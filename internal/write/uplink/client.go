@@ -195,7 +195,9 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	effects := c.forwarder.TakeEffects()
 	for i := range effects.Sends {
 		peer := c.peers[effects.Sends[i].Voter]
-		effects.Sends[i].Request.SendTime = peer.clock.convertTime(now)
+		if request := &effects.Sends[i].Request; !request.Append.IsOnlyCopy {
+			request.SendTime = peer.clock.convertTime(now)
+		}
 		queueMessage(peer.conn, kindRequest, encodeRequest, effects.Sends[i].Request)
 		c.pacer.addRequest(peer.conn, work)
 	}
