@@ -642,11 +642,12 @@ components:
         order: {$ref: "#/components/schemas/Fork"}
     Fork:
       type: object
-      required: [parent_id, cluster_id, end_offset, voters]
+      required: [parent_id, cluster_id, end_offset, last_index, voters]
       properties:
         parent_id: {type: string}
         cluster_id: {type: string}
         end_offset: {type: integer}
+        last_index: {type: integer}
         purpose: {type: string}
         voters: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
     VoterAssignment:

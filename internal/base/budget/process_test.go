@@ -24,6 +24,7 @@ import (
 	"github.com/quorlog/quorlog/client"
 	httpapi "github.com/quorlog/quorlog/internal/api/http"
 	kafkaapi "github.com/quorlog/quorlog/internal/api/kafka"
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/api/metrics"
 	nativeapi "github.com/quorlog/quorlog/internal/api/native"
 	"github.com/quorlog/quorlog/internal/base/budget"
@@ -86,7 +87,8 @@ func runServer() {
 	backend.Reader = copyingReader{backend.Reader}
 	_ = identity.AdoptClusterID(event.ClusterID{1})
 	go func() { _ = httpapi.Serve(ctx, httpListener, backend, nil, logger) }()
-	go kafkaapi.Serve(ctx, kafkaListener, kafkaapi.Config{Role: service.RoleFollower, Backend: backend, Logger: logger, Registry: metrics.NewRegistry()})
+	store := kafkastate.Store{State: servicetest.NewState(10), GetFeatureLevel: servicetest.GetMaxFeatureLevel}
+	go kafkaapi.Serve(ctx, kafkaListener, kafkaapi.Config{Role: service.RoleFollower, Backend: backend, Store: store, Logger: logger, Registry: metrics.NewRegistry()})
 	go transport.Serve(ctx, nativeListener, identity, transport.Handlers{
 		transport.ChannelClient: nativeapi.NewServer(backend, logger).ServeConn,
 		transport.ChannelRaft: func(conn *transport.Conn) {
