@@ -209,6 +209,10 @@ func (r *Replica) advanceBootstrap() {
 
 func (r *Replica) finishBootstrap() {
 	r.phase, r.announced = PhaseVerified, r.state.Vector[r.config.Self]
+	// Only another cluster can have stated addresses so far.
+	for id := range r.processes {
+		r.processes[id].statedAddressExpiresAt = r.now
+	}
 	r.awaitLeader(0)
 }
 

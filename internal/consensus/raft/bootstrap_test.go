@@ -76,3 +76,25 @@ func TestInitialVoterNamesThePeerThatHoldsTheBootstrap(t *testing.T) {
 		t.Errorf("the wait reason is %d for voters %v, expected WaitReasonFounderProposals for voter 2", waitReason, missing)
 	}
 }
+
+func TestInitialVoterDialsNoAddressOfAnotherCluster(t *testing.T) {
+	replica := NewReplica(Config{VoterCount: 3, Address: "a:1", Limits: DefaultLimits, Random: rand.New(rand.NewPCG(1, 1))}, 0, DiskImage{})
+	foreign := Message{
+		Kind: KindKeepalive, From: 1, Nonce: 7, ClusterID: event.ClusterID{2}, Flags: FlagEstablished,
+		Vector: Vector{1: {Number: 2, Nonce: 7, Address: "other:1"}},
+	}
+	initialVoters := Vector{1: {Number: 1, Nonce: 3, Address: "b:1"}, 2: {Number: 1, Nonce: 5, Address: "c:1"}}
+	replica.StepUndialed(0, &foreign)
+	for range 2 {
+		for from := VoterID(1); from < 3; from++ {
+			replica.Step(0, &Message{Kind: KindBootstrap, From: from, Vector: initialVoters, ClusterID: replica.bootstrap.proposals[0]})
+		}
+	}
+	replica.Step(0, &Message{Kind: KindKeepalive, From: 2, Nonce: 5, ClusterID: replica.bootstrap.proposals[0]})
+	for _, moment := range []string{"before", "after"} {
+		if address := replica.GetAddress(1); replica.IsBootstrapping() || address != "b:1" {
+			t.Errorf("with another cluster's message %s the bootstrap, the phase is %s and the address %q, expected b:1", moment, replica.phase, address)
+		}
+		replica.StepUndialed(0, &foreign)
+	}
+}

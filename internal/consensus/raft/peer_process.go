@@ -45,9 +45,10 @@ func (r *Replica) stateSlotAddress(request *Message) {
 }
 
 // observeStatedAddress lets a voter that missed the assignments of all its peers find them. One with a leader learns of assignments from that.
+// An initial voter ignores other clusters, although its ID is provisional: any that once had a voter at its address still dials it.
 func (r *Replica) observeStatedAddress(message *Message) {
 	known, stated := r.state.Vector[message.From], message.Vector[message.From]
-	isSameCluster := message.Flags.Has(FlagEstablished) && (!r.state.IsEstablished || message.ClusterID == r.state.ClusterID)
+	isSameCluster := message.Flags.Has(FlagEstablished) && (r.phase == PhaseBootstrapping || message.ClusterID == r.state.ClusterID)
 	isNeeded := r.leading == nil && r.following.leader == NoVoter && !r.isInContact(message.From)
 	if isSameCluster && isNeeded && known.isBefore(stated) && known.Address != stated.Address {
 		r.processes[message.From].statedAddress = stated.Address
