@@ -59,6 +59,29 @@ so its status names the cluster that dials it, and asks for an address or the ID
 One run with three voters reported a stuck reader. A tail of `programs/load` follows its member by name, and that voter had been renamed, so it kept dialing the stopped process.
 Such a tail now takes another member, and the same seed passes.
 
+## Second check of the fixes
+
+An auditor who wrote none of them read the fixes of this audit, of [restores](audit-of-restore.md) and of [recovery](audit-of-recovery.md), and tried to break them on real processes.
+Each find has a case that fails on the audited program, and passes with `CONTROL=1`.
+
+| Bug | What happened | State |
+|---|---|---|
+| loss-984 | During `cluster create`, a new voter at the reused address of a running cluster's voter joined that cluster, and acknowledged an append there. The fix of loss-802 had closed the server's path, but the replica also took the addresses that any cluster stated while its own ID was provisional. That case had paused the old cluster during the creation. | Fixed: the end of the bootstrap discards stated addresses, and later ones need the voter's own ID. |
+| loss-980 | In the wait for an image beside an attested majority, the three outdated voters offered an attestation, which replaced five acknowledged events. | Fixed; see the audit of recovery |
+| wrong-981 | If that image was a known loss, no warning named the remedy. | Fixed there too |
+| wrong-982 | The check of loss-865 compares offsets, so it misses a token revocation without a later event. | Open. A comparison of indexes would refuse after every election of the old cluster. |
+| wrong-983 | Two successors that are created at the same moment both keep acknowledging appends. | Open. A later tie-break could stop the one that is in use. |
+| hang-985 | A drill with `--supersede` is not refused beside a running v0.3.0, which refuses appends after its upgrade. | Open. An idle v0.3.0 writes nothing to the archive. |
+
+These held:
+
+- Concurrent commands that change the zone of every slot in place, twice under appends, with three and five voters. They took two elections.
+- Swapped directories of v0.2.0 and v0.3.0 are still refused, although `checkFlags` trusts fewer names.
+- Two voters return from images of v0.3.0 after a power cut at level 4, and one of them then moves. No event was lost. The outdated directory ID in `voters list` lasts until the slot's next assignment, and blocked neither step.
+
+Two changes to fault tests were read. The pinned tail keeps its member while that name exists, and all its checks. The simulator's wipe while healing needs an attested epoch without witnesses,
+a voter that states the remedy, and a disk that is already lost, so it hides no loss and no other wait. The fixes of hang-800, hang-804, hang-806, loss-860, loss-861, wrong-863 and wrong-864 were only read.
+
 ## Not reached
 
 Dropped unsynced writes during a fork or an assignment, Kubernetes, IPv6, full disks during an assignment, and clones of a cluster that run during its upgrade.
