@@ -3,23 +3,16 @@
 They repeat that, as clients do every 5 minutes. The gateway to which the ID leads is then restarted.
 Expected: no gateway serves over half of the hosts, and all gateways name the same one for a host. With CONTROL=1, each host has its own client.id."""
 import collections
-import socket
-import struct
 
-from harness import IS_CONTROL, KAFKA_PORT, allocate_ip, expect, poll_until, run_case, stop_members, wait_until
+from harness import IS_CONTROL, allocate_ip, expect, poll_until, run_case, stop_members, wait_until
 from lib_kafka import create_cluster
+from lib_kafka_routing import find_gateway_ip
 
-HOST_COUNT, METADATA_API_KEY, METADATA_VERSION = 48, 3, 1
+HOST_COUNT = 48
 
 
 def find_leader_ip(broker_ip, host_ip):
-    """Send a Metadata without topics, whose first broker is the client's gateway."""
-    client_id = (host_ip if IS_CONTROL else "rdkafka").encode()
-    request = struct.pack(">hhih", METADATA_API_KEY, METADATA_VERSION, 1, len(client_id)) + client_id + struct.pack(">i", 0)
-    with socket.create_connection((broker_ip, KAFKA_PORT), 10, (host_ip, 0)) as connection, connection.makefile("rb") as reader:
-        connection.sendall(struct.pack(">i", len(request)) + request)
-        response = reader.read(struct.unpack(">i", reader.read(4))[0])
-    return response[14:14 + struct.unpack(">h", response[12:14])[0]].decode()
+    return find_gateway_ip(broker_ip, host_ip, host_ip if IS_CONTROL else "rdkafka")
 
 
 def expect_spread(gateways, host_ips, context):
