@@ -159,6 +159,12 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [assumptions-network](assumptions-network.md): Assumptions about TCP, Linux and libraries, compared with their sources
 - [package-tree](package-tree.md): Directories for the subsystems
 - [ci-queue](ci-queue.md): CI as one queue of jobs
+- [audit-of-identity](audit-of-identity.md): Audit of creation, assignments, copies, forks and the upgrade
+- [audit-of-late-fixes](audit-of-late-fixes.md): Audit of the late fixes to the write path, the Kafka API and the clients
+- [audit-of-local-fixes](audit-of-local-fixes.md): Audit of the local fixes
+- [audit-of-recovery](audit-of-recovery.md): The audit of generations and epochs
+- [audit-of-restore](audit-of-restore.md): Audit of manifests, backups, restores and superseding
+- [audit-of-kafka](audit-of-kafka.md): Audit of the Kafka API after v0.3.0
 
 ## Bugs
 

@@ -78,3 +78,15 @@ its uplink, so a script need not follow the transfer that precedes the assignmen
 `remount_keeps_directory_id` remounts ext4, ext4 without birth times, XFS, btrfs and overlayfs on changing loop devices, and no ID changes. The device number is
 therefore not part of the check. A copy by hard links (`cp -al`) keeps the inode and passes, but it also shares the log's files, so it is no copy.
 A real reboot was not tested.
+
+## All five voters move at peak load
+
+`quorlog-chaos run move-all-voters --peak --secure` replaces each voter, and then moves each with its disk. Two builds ran alternately on an otherwise idle machine with 32 virtual CPUs.
+No run failed an append. "Withheld" is how long those CPUs waited for their host.
+
+| Build | Worst wait, ms | Whole run, s | Withheld, s | Result |
+|---|---|---|---|---|
+| `c2f42a38` | 1,811; 338; 282 | 45; 38; 37 | 37; 2.3; 0.5 | Three passes |
+| `b7bee409`, 15 minutes earlier | 30,779; 855; 362 | 156; 115; 39 | 139; 11; 1.6 | **The first failed:** a gateway did not answer for its status within 60 s |
+
+The failed run and the one of 115 s kept about 23 CPUs busy throughout, and were not traced. The later build has no change that aims at them, so they may recur.

@@ -75,3 +75,16 @@ The machines that matter are busy, so each needs less to do; moving slow hosts' 
 1. A duplicate must cost no more than a new append, and every gateway must learn of an overload. [Both are done](overload-collapse.md#a-second-collapse-at-full-size).
 2. The leader spends 13.7 µs on an append, and has about 7 µs at the tenfold load, since the kernel and the tunnel then need 3 of its cores. Compression alone is 4 µs.
 3. The gateways spend 104 µs on an append, the generators 48 and the followers 34. Their hosts are 70% busy at half the tenfold load, so they are the next limit, and the generator is part of it.
+
+## Peak load on one machine
+
+The changes of identity, Kafka's partition counts and the overload fixes did not slow peak load. v0.3.0 and `51bf5007` ran alternately on an otherwise idle machine with 32 virtual CPUs:
+
+    QUORLOG_SECURE=true scripts/bench-cluster 30 600 --rate 70000 --duration 15s --keys 1000000 --topics parcel-scans,payments
+
+| Build | p50, ms | p99, ms | Time that the CPUs waited for their host, s |
+|---|---|---|---|
+| v0.3.0 | 15.0; 7.8; 7.3 | 59; 36; 37 | 47; 16; 15 |
+| `51bf5007` | 9.9; 7.0; 7.4 | 32; 26; 30 | 31; 9; 14 |
+
+Every run was verified and failed no append. The host withheld less from the new build in each pair, so the lower p99 is not claimed as a gain.
