@@ -30,9 +30,9 @@ Each has a case that failed before its fix, and passes with `CONTROL=1`.
 | hang-832 | A coordinator that was silent for longer than the session timeout ended every static librdkafka consumer with a fatal error. They commit without a member ID then, and the next coordinator, which now knows the members, fenced that. | An empty ID is unknown, and not fenced. |
 | wrong-833 | kafka-python's iterator repeated records when its gateway changed without a fault. It delivers both responses if two fetches for one position end together, and the former gateway went on serving. | The former gateway refuses that library's fetches for 3 s. |
 | hang-834 | A commit that outlasted its timeout wrote the same first partitions at each retry. A busy machine stayed at 10,841 of 12,000 cursors, and a distant gateway at 791 of 2,560. | New values are written first, and a large commit has up to 20 s. |
-| wrong-835, open | The same iterator still repeats records after its gateway's pause, and did so once without any fault. Its heartbeat thread can complete a fetch while the next is being built, which would explain that. `poll` did not. | None is known in a broker. |
+| wrong-835 | The same iterator still repeated records after its gateway's pause, and did so once without any fault. Its heartbeat thread can complete a fetch while the next is being built, which would explain that. `poll` did not. | [Two more rules, and a limit](kafka-python-iterator.md). |
 
-The first guess was that wrong-833 explained all of kafka-python's repeats. Four more runs failed after its fix, and then the control, so the random case now calls `poll`, and the iterator has the two cases of its own.
+The first guess was that wrong-833 explained all of kafka-python's repeats. Four more runs failed after its fix, and then the control, so the random case now calls `poll`, and the iterator has cases of its own.
 Skipping the unchanged offsets of a commit would make hang-834's commits cheap. It was rejected, because the write also refuses a delayed earlier one, and tells `cursors prune` that the consumer runs.
 
 ## Left as they are

@@ -36,7 +36,7 @@ const (
 	quirkNeedsShortNodeIDs
 	// quirkRejectsEmptyBatch means that a batch without records crashes the consumer.
 	quirkRejectsEmptyBatch
-	// quirkMayBeKafkaGo marks the Fetch version of kafka-go's Reader. See acceptsEmptyBatch.
+	// quirkMayBeKafkaGo marks the Fetch version of kafka-go's Reader. See isKafkaGo.
 	quirkMayBeKafkaGo
 	// quirkRejectsEmptyControlBatch means that a control batch must have a record. Other clients get their empty
 	// batches as control batches, because librdkafka takes any other for a truncated response.
@@ -45,7 +45,7 @@ const (
 	quirkMatchesInternalTopics
 	// quirkMarksPatternRequests means that such a Metadata never allows the creation of topics, unlike those of producers and admin clients.
 	quirkMarksPatternRequests
-	// quirkMergesFetches means that a consumer delivers the records of both responses if its former and its new leader answer together.
+	// quirkMergesFetches means that a consumer delivers the records of both responses if two for one position arrive together. See fetch_merge.go.
 	quirkMergesFetches
 )
 
@@ -169,11 +169,14 @@ func (f *clientFingerprint) addRequest(received *request) {
 	received.quirks, f.hasMetadata = f.quirks, f.hasMetadata || f.key == kmsg.Metadata
 }
 
-// acceptsEmptyBatch also excludes segmentio/kafka-go, which returns to offset 1 after such a batch. The other clients
-// of its version send a leader epoch, or -1 as the log start offset.
+// acceptsEmptyBatch also excludes segmentio/kafka-go, which returns to offset 1 after such a batch.
 func (q quirkSet) acceptsEmptyBatch(requested kmsg.FetchRequestTopicPartition) bool {
-	isKafkaGo := q.has(quirkMayBeKafkaGo) && requested.CurrentLeaderEpoch < 0 && requested.LogStartOffset == 0
-	return !q.has(quirkRejectsEmptyBatch) && !isKafkaGo
+	return !q.has(quirkRejectsEmptyBatch) && !q.isKafkaGo(requested)
+}
+
+// isKafkaGo relies on the other clients of its version sending a leader epoch, or -1 as the log start offset.
+func (q quirkSet) isKafkaGo(requested kmsg.FetchRequestTopicPartition) bool {
+	return q.has(quirkMayBeKafkaGo) && requested.CurrentLeaderEpoch < 0 && requested.LogStartOffset == 0
 }
 
 // mayMatchWholeLog takes a Metadata for all topics. A pattern that matched event.WholeLogTopic would get each record twice.

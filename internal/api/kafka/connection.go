@@ -60,6 +60,9 @@ type connection struct {
 	streamCharge partitionCharge
 	// handoverEnd is until when a Fetch is refused if this member is no longer the client's gateway.
 	handoverEnd time.Time
+	// pauseCheckTime and wasPaused are the time and the result of the last checkPause.
+	pauseCheckTime time.Time
+	wasPaused      bool
 	// hasSeenReset means that a write has failed because the client had reset the connection.
 	hasSeenReset bool
 	// isRedirected makes the next request close the connection. sarama's ListTopics then fails, and kafka-python selects another broker.

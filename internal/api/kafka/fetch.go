@@ -57,6 +57,7 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 				opened.redirectTime, result.PreferredReadReplica, query.wait = now, FollowerNodeID, 0
 				c.trackFetch(received, 0, true)
 			} else {
+				c.checkRepeat(received, requested, opened)
 				isSequential := opened.seekTo(event.Offset(requested.FetchOffset), int(min(body.MaxBytes, requested.PartitionMaxBytes)))
 				opened.acceptsGap, query.hasSeek = received.quirks.acceptsEmptyBatch(requested), query.hasSeek || !isSequential
 				query.streams, query.isSequential, servedResults = append(query.streams, opened), query.isSequential || isSequential, append(servedResults, result)
@@ -73,24 +74,6 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 		c.answerFetch(ctx, received, query, servedResults)
 	}
 	return response
-}
-
-// renewLeadership reports whether this member is the gateway of a consumer with quirkMergesFetches, whose Fetch may wait for wait.
-func (c *connection) renewLeadership(received *request, wait time.Duration) (isLeader bool) {
-	if !received.quirks.has(quirkMergesFetches) {
-		return false
-	}
-	gateways := c.topology.getTopology().selectGateways(c.getRoutingKey(received))
-	if isLeader = len(gateways) > 0 && gateways[0].name == c.Name; isLeader {
-		c.handoverEnd = time.Now().Add(wait + handoverDuration)
-	}
-	return isLeader
-}
-
-// hasLostLeadership makes such a consumer move while it has no Fetch in flight, as a former leader in Kafka does.
-// That ends after handoverDuration, because members whose views differ could send the consumer back for ever.
-func (c *connection) hasLostLeadership(received *request) bool {
-	return !c.renewLeadership(received, 0) && time.Now().Before(c.handoverEnd)
 }
 
 func (c *connection) checkFetch(received *request, requested kmsg.FetchRequestTopicPartition) error {
@@ -117,6 +100,8 @@ func (c *connection) answerFetch(ctx context.Context, received *request, query f
 			if nextOffset := min(current.scanOffset, current.getKnownEnd().offset); nextOffset > current.fetchOffset && current.acceptsGap {
 				result.RecordBatches = kafkarecord.EncodeGap(nextOffset, query.leaderEpoch, !received.quirks.has(quirkRejectsEmptyControlBatch))
 			}
+		} else if current.omitsRecords {
+			current.takeBatch() // The consumer probably has these records, and continues after them.
 		} else if first := current.batches[0]; responseBytes == 0 || responseBytes+len(first.Bytes) <= query.maxBytes {
 			result.RecordBatches, responseBytes = current.takeBatch(), responseBytes+len(first.Bytes)
 			c.metrics.CountFetchedRecords(topic.Name, first.RecordCount)

@@ -48,6 +48,8 @@ type server struct {
 	partitionEnds     partitionEnds
 	metrics           *metrics.Kafka
 	refusalLog        refusalLog
+	pauses            pauseDetector
+	iteratorWarning   sync.Once
 	connectionCount   atomic.Uint32
 	topicList         *topicList
 	savedTimeSearches *lru.Cache[timeSearchKey, timeSearchProgress]
@@ -84,6 +86,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 	backgroundCtx, cancelBackground := context.WithCancel(ctx)
 	defer cancelBackground()
 	connections.Go(func() { s.coordinator.RunReconciliation(backgroundCtx) })
+	connections.Go(func() { s.pauses.runProbes(backgroundCtx) })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
 		socket, err := transport.AcceptConn(listener)

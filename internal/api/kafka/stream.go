@@ -24,6 +24,8 @@ type stream struct {
 	isOutOfRange  bool
 	// acceptsGap is true if the consumer handles a batch without records.
 	acceptsGap bool
+	// omitsRecords is true if the consumer could deliver them twice. See checkRepeat.
+	omitsRecords bool
 
 	redirectTime time.Time
 	// scanNumber counts the connection's scans through the last that served this stream.

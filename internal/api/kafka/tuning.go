@@ -127,6 +127,9 @@ const (
 	gatewaysPerClient = 2
 	// handoverDuration lets the other members learn that a client has another gateway.
 	handoverDuration = 3 * time.Second
+	// minPauseDuration is below the second of silence after which the other members send a gateway's clients elsewhere.
+	minPauseDuration   = 750 * time.Millisecond
+	pauseProbeInterval = minPauseDuration / 3
 	// topologyLifetime lets concurrent clients share one copy of the member list.
 	topologyLifetime = 100 * time.Millisecond
 	// minTopicIDVersion is the first Fetch that names topics by their IDs. @platformatic/kafka sends IDs in any version.

@@ -61,7 +61,7 @@ class Listener(ConsumerRebalanceListener):
     def on_partitions_assigned(self, _): print("assigned", name, flush=True)
 consumer = KafkaConsumer(bootstrap_servers=sys.argv[1].split(","), client_id=name, group_id="python", auto_offset_reset="earliest")
 consumer.subscribe(["scans"], listener=Listener())
-while True:  # The iterator repeats records; see wrong-835.
+while True:  # The iterator can repeat records; see wrong-1020.
     for record in sum(consumer.poll(200).values(), []):
         print("record", name, record.value.decode(), record.offset, flush=True)
 """
