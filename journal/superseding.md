@@ -38,6 +38,12 @@ A TCP connection alone does not count as an answer, because new voters may alrea
 `cluster create` first read the purpose from the replicated state. With a damaged checkpoint, that state is rebuilt only up to the last commit, and so lacks the last batch of `restore`:
 the command then refused the parent's archive, depending on timing. It now reads that batch itself.
 
+## A revocation between the restore and the creation
+
+`cluster create` compared only offsets, and a revocation has none (wrong-982). Comparing indexes alone would refuse after an election, a cursor save or the parent's own archive
+record. So the lineage has the last index that `restore` searched, and `cluster create` reads the parent's later objects and refuses only if one revokes a token.
+Rejected: having the first leader commit those revocations. The token would be valid until that commit, unless every member's readiness waited for the archive.
+
 ## What remains
 
 Old voters that were only cut off, and cannot read the archive, keep acknowledging. No record can stop them without making every append depend on the archive. The pinned cluster ID keeps

@@ -28,6 +28,14 @@ type Listing struct {
 // HasObjects reports whether the cluster has uploaded any batch.
 func (l Listing) HasObjects() bool { return len(l.objects) > 0 }
 
+// GetEndIndex returns the last batch according to the keys, or 0.
+func (l Listing) GetEndIndex() (endIndex event.Index) {
+	for _, object := range l.objects {
+		endIndex = max(endIndex, object.End.Index)
+	}
+	return endIndex
+}
+
 // AddManifestObject returns l with the last object of manifest, which FindHistories then reports as damage if the store has lost it.
 func (l Listing) AddManifestObject(manifest Manifest) Listing {
 	if object, isValid := parseObjectKey(manifest.LastObject.Key); isValid && !slices.Contains(l.objects, object) {

@@ -39,6 +39,8 @@ type Lineage struct {
 	Purpose    Purpose
 	// PlannedEndOffset is the highest end of the parent's log that the plan of a restore has shown. It is 0 for a fork.
 	PlannedEndOffset event.Offset
+	// SearchedIndex is the parent's last committed batch that a restore has searched for token revocations. It is 0 for a fork.
+	SearchedIndex event.Index
 	// EarlierSuccessorIDs had replaced the parent, directly or not. With PurposeSupersede, this cluster supersedes them too.
 	EarlierSuccessorIDs []event.ClusterID
 }
@@ -53,7 +55,8 @@ func (l Lineage) ListSupersededIDs() []event.ClusterID {
 
 // BuildWrite returns the write that stores l in the replicated state. Its value is:
 //
-//	version u8 | cluster ID | parent ID | fork offset uvarint | purpose bytes | planned end offset uvarint | each earlier successor's ID
+//	version u8 | cluster ID | parent ID | fork offset uvarint | purpose bytes | planned end offset uvarint |
+//	searched index uvarint | each earlier successor's ID
 func (l Lineage) BuildWrite() service.StateWrite {
 	encoder := wire.Encoder{Buffer: []byte{lineageVersion}}
 	l.ClusterID.Encode(&encoder)
@@ -61,6 +64,7 @@ func (l Lineage) BuildWrite() service.StateWrite {
 	encoder.PutUvarint(uint64(l.ForkOffset))
 	encoder.PutString(string(l.Purpose))
 	encoder.PutUvarint(uint64(l.PlannedEndOffset))
+	encoder.PutUvarint(uint64(l.SearchedIndex))
 	for _, successorID := range l.EarlierSuccessorIDs {
 		successorID.Encode(&encoder)
 	}
@@ -73,6 +77,7 @@ func decodeLineage(value []byte) (Lineage, error) {
 	decoded := Lineage{
 		ClusterID: event.DecodeClusterID(decoder), ParentID: event.DecodeClusterID(decoder),
 		ForkOffset: event.Offset(decoder.ReadUvarint()), Purpose: Purpose(decoder.ReadString()), PlannedEndOffset: event.Offset(decoder.ReadUvarint()),
+		SearchedIndex: event.Index(decoder.ReadUvarint()),
 	}
 	for range decoder.Len() / len(event.ClusterID{}) {
 		decoded.EarlierSuccessorIDs = append(decoded.EarlierSuccessorIDs, event.DecodeClusterID(decoder))

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 )
 
 // checkSupersededClusters fails if one of supersededIDs is running, or has a successor outside them, which would keep acknowledging appends.
@@ -47,7 +48,7 @@ func (r *Reader) checkOtherSuccessors(ctx context.Context, clusterID event.Clust
 		"`quorlog restore --supersede` now, which supersedes both", otherID, clusterID)
 }
 
-// checkPlannedEnd fails if a restored cluster supersedes a parent whose manifest shows events that the plan of the restore did not.
+// checkPlannedEnd fails if a restored cluster supersedes a parent whose archive shows events or token revocations that the restore did not see.
 func (a *Archiver) checkPlannedEnd(ctx context.Context, lineage Lineage) error {
 	if lineage.Purpose != PurposeSupersede {
 		return nil
@@ -57,11 +58,32 @@ func (a *Archiver) checkPlannedEnd(ctx context.Context, lineage Lineage) error {
 		return err
 	}
 	if manifest.GetEndOffset() <= lineage.PlannedEndOffset {
-		return nil
+		if err == nil && manifest.LastObject.EndIndex <= lineage.SearchedIndex {
+			return nil
+		}
+		return a.checkLaterRevocations(ctx, lineage)
 	}
 	return fmt.Errorf("the archive %s shows that cluster %s has reached offset %d, and the restore knew of no event from offset %d on, as when that "+
 		"cluster has run since; restore it again, or pass --accept-loss to drop those events and any token revocations among them",
 		a.config.Store, lineage.ParentID, manifest.GetEndOffset(), lineage.PlannedEndOffset)
+}
+
+// checkLaterRevocations fails if an archived batch of the parent after lineage.SearchedIndex revokes a token. Other control records are harmless.
+func (a *Archiver) checkLaterRevocations(ctx context.Context, lineage Lineage) error {
+	listings, err := a.reader.ListClusters(ctx, lineage.ParentID)
+	if err != nil {
+		return err
+	}
+	later, hasRevocation := listings[lineage.ParentID], false
+	later.objects = slices.DeleteFunc(later.objects, func(object Reference) bool { return object.End.Index <= lineage.SearchedIndex })
+	_, err = a.reader.ScanListedObjects(ctx, later, nil, func(batch event.Batch) {
+		hasRevocation = hasRevocation || batch.Index() > lineage.SearchedIndex && tokenstore.HasRevocation(batch)
+	})
+	if !hasRevocation {
+		return err
+	}
+	return fmt.Errorf("the archive %s shows that cluster %s has revoked a token since the restore, and the new cluster would accept that token; "+
+		"restore it again, or pass --accept-loss and repeat the revocation", a.config.Store, lineage.ParentID)
 }
 
 // CheckForkEnd fails if a fork with lineage supersedes a parent whose archive shows batches after lastIndex, the end of the fork's log.
@@ -75,9 +97,7 @@ func (a *Archiver) CheckForkEnd(ctx context.Context, lineage Lineage, lastIndex 
 	if errors.Is(err, ErrDamaged) {
 		var listings map[event.ClusterID]Listing
 		listings, err = a.reader.ListClusters(ctx, lineage.ParentID)
-		for _, object := range listings[lineage.ParentID].objects {
-			endIndex = max(endIndex, object.End.Index)
-		}
+		endIndex = listings[lineage.ParentID].GetEndIndex()
 	}
 	if err != nil || endIndex <= lastIndex && manifest.CommitEndOffset <= lineage.ForkOffset {
 		return err

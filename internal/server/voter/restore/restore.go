@@ -161,7 +161,7 @@ func (s *selection) mergeSources(ctx context.Context, config Config, built *outp
 		}
 		merged.acceptBatch(batch, holders)
 		for unproven = append(unproven, batch.LogPosition()); len(unproven) > 0 && unproven[0].Index <= merged.provenIndex; unproven = unproven[1:] {
-			result.ProvenEndOffset = unproven[0].EndOffset
+			result.ProvenEndOffset, s.provenEndIndex = unproven[0].EndOffset, unproven[0].Index
 		}
 		config.ReportProgress(batch.EndOffset(), longestEndOffset)
 	}

@@ -19,6 +19,9 @@ import (
 // selection is the copies of one cluster's log. It never guesses among clusters or histories: the
 // newest may be a rehearsal of a restore, or a test on copied disks.
 type selection struct {
+	// provenEndIndex is the last batch of the merged log that a copy proves committed.
+	provenEndIndex event.Index
+
 	clusterID event.ClusterID
 	sources   []*source
 	// skipped are the directories of other clusters.
