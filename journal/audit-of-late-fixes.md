@@ -22,8 +22,8 @@ A relay still states a send time on its own hop. A link so slow that the gateway
 **hang-1001 (open): the same link stops a producer with acks.** Its batches time out, and its resends wait behind them. kcat did not finish in 3 of 3 runs.
 It does not with v0.3.0 either, which stores every record and then each resend again. Two batches of 100 kB in flight pass.
 
-**hang-1002 (open): one client can count as a fleet.** The fix of hang-831 never forgets a key's addresses. After a client with its own `client.id` had connected from 16 addresses in turn,
-the members named 6 gateways for it. That is the routing of v0.3.0, and the cause of hang-683. Counting only open connections would fix it, but would not spread a fleet of short-lived clients.
+**hang-1002 (fixed): one client can count as a fleet.** The fix of hang-831 never forgot a key's addresses. After a client with its own `client.id` had connected from 16 addresses in turn,
+the members named 6 gateways for it. That is the routing of v0.3.0, and the cause of hang-683. [Only open connections count now](kafka-routing.md#without-the-clients-address), except for default IDs.
 
 ## Checked without a find
 

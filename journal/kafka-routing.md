@@ -52,6 +52,12 @@ so the rise to level 4 would have moved a whole fleet there.
 
 A gateway that restarts has forgotten its keys, and gets the clients that load metadata until it has seen 8 hosts again and the others have checked it.
 A fleet with one ID behind a NAT that shows that gateway 8 addresses is routed as by v0.3.0. The flag is removed.
+
+That gateway first counted every address that it had ever seen, so one client behind a NAT pool became a fleet (hang-1002). A member cannot tell that client from short-lived clients on many hosts,
+which the case of hang-831 has. A higher threshold or an expiry would only move the failure to larger pools or faster reconnections (reasoned).
+Now only open connections count, except for four libraries' default IDs, which keep the old rule. Short-lived clients with another common ID share a gateway while at most 7 hosts are connected at once.
+One client behind such a pool still counts as a fleet if it has a default ID, or if the gateway holds 8 of its connections, dead ones included.
+
 The key changes with the feature level, because old and new members would otherwise disagree throughout an upgrade.
 
 ## Restores

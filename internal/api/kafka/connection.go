@@ -50,6 +50,8 @@ type connection struct {
 	isBetweenFrames bool
 	// isHostRecorded means that Config.SharedKeys has clientHost.
 	isHostRecorded bool
+	// releaseHost, unless nil, removes it again when the receiver ends.
+	releaseHost func()
 	// lastArrivalTime is that of the previous request, or of the connection.
 	lastArrivalTime time.Time
 
@@ -118,6 +120,9 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 		defer close(c.queue)
 		defer cancel()
 		receiveError = c.receiveRequests(ctx)
+		if c.releaseHost != nil {
+			c.releaseHost()
+		}
 	}()
 	for pending := range c.queue {
 		if sendError == nil {

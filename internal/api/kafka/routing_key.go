@@ -49,8 +49,9 @@ func (s *server) isKeyShared(key routingKey) bool {
 
 // SharedKeyDetector finds the client keys that many hosts use. It is safe for concurrent use, and the zero value is ready.
 type SharedKeyDetector struct {
-	mutex      sync.Mutex
-	hostsByKey *lru.Cache[routingKey, []string]
+	mutex sync.Mutex
+	// hostsByKey has the number of recorded connections of each host.
+	hostsByKey *lru.Cache[routingKey, map[string]int]
 	// sharedKeys is replaced instead of changed. A key that leaves it is found again once its hosts have returned.
 	sharedKeys []uint64
 }
@@ -67,14 +68,17 @@ func (d *SharedKeyDetector) addHost(key routingKey, host string) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.hostsByKey == nil {
-		d.hostsByKey, _ = lru.New[routingKey, []string](maxTrackedClients) // The size is positive.
+		d.hostsByKey, _ = lru.New[routingKey, map[string]int](maxTrackedClients) // The size is positive.
 	}
-	hosts, _ := d.hostsByKey.Get(key)
-	if slices.Contains(hosts, host) || slices.Contains(d.sharedKeys, uint64(key)) {
+	if slices.Contains(d.sharedKeys, uint64(key)) {
 		return false
 	}
-	if len(hosts)+1 < minSharingHosts {
-		d.hostsByKey.Add(key, append(hosts, host))
+	hosts, exists := d.hostsByKey.Get(key)
+	if !exists {
+		hosts = map[string]int{}
+		d.hostsByKey.Add(key, hosts)
+	}
+	if hosts[host]++; len(hosts) < minSharingHosts {
 		return false
 	}
 	d.hostsByKey.Remove(key)
@@ -82,13 +86,30 @@ func (d *SharedKeyDetector) addHost(key routingKey, host string) bool {
 	return true
 }
 
+// removeHost reverts one call of addHost. A shared key stays shared, because its hosts have then left for other gateways.
+func (d *SharedKeyDetector) removeHost(key routingKey, host string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	hosts, _ := d.hostsByKey.Peek(key)
+	if hosts[host] > 1 {
+		hosts[host]--
+	} else {
+		delete(hosts, host)
+	}
+}
+
 // recordHost runs on the receiver. A client need not load its metadata from its gateway, so its Produce and Fetch count too.
 func (c *connection) recordHost(received *request) {
 	if c.isHostRecorded || received.key != kmsg.Metadata && received.key != kmsg.Produce && received.key != kmsg.Fetch {
 		return
 	}
+	key := getClientKey(received)
 	c.isHostRecorded = true
-	if c.SharedKeys.addHost(getClientKey(received), c.clientHost) {
+	// One client behind a NAT pool uses many addresses in turn, so only open connections count. A default ID names no single client.
+	if !isDefaultClientID(received.clientID) {
+		c.releaseHost = func() { c.SharedKeys.removeHost(key, c.clientHost) }
+	}
+	if c.SharedKeys.addHost(key, c.clientHost) {
 		c.Logger.Info("Kafka clients on many hosts have one client.id, so their IP addresses also select their gateways and followers; "+
 			"behind a NAT or proxies, give each its own client.id", "client_id", received.clientID, "host_count", minSharingHosts)
 	}

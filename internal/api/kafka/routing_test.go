@@ -74,6 +74,28 @@ func TestKeyOfManyHostsIsReportedOnce(t *testing.T) {
 	}
 }
 
+func TestOnlyOpenConnectionsCountUnlessTheClientIDIsADefault(t *testing.T) {
+	for _, test := range []struct {
+		clientID         string
+		openCount        int
+		isSharedExpected bool
+	}{{"billing", 0, false}, {"billing", 1, true}, {"rdkafka", 0, true}} {
+		gateway := newRoutingMembers(func(*Config) {})["gateway-1"]
+		for index := range minSharingHosts {
+			for connectionIndex := range 2 {
+				c := &connection{server: gateway.server, clientHost: fmt.Sprint("10.1.0.", index)}
+				c.recordHost(&request{key: kmsg.Produce, clientID: test.clientID})
+				if connectionIndex >= test.openCount && c.releaseHost != nil {
+					c.releaseHost()
+				}
+			}
+		}
+		if isShared := len(gateway.SharedKeys.ListKeys()) > 0; isShared != test.isSharedExpected {
+			t.Errorf("%+v: isShared=%t", test, isShared)
+		}
+	}
+}
+
 func TestMembersSpreadAKeyOnceItsGatewayHasSeenManyHosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connections, received := newRoutingMembers(func(*Config) {}), &request{key: kmsg.Produce, clientID: "rdkafka"}
