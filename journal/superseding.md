@@ -44,6 +44,19 @@ the command then refused the parent's archive, depending on timing. It now reads
 record. So the lineage has the last index that `restore` searched, and `cluster create` reads the parent's later objects and refuses only if one revokes a token.
 Rejected: having the first leader commit those revocations. The token would be valid until that commit, unless every member's readiness waited for the archive.
 
+## Two successors at once
+
+The store has no conditional write, so two successors can both pass the check of `cluster create` (wrong-983). The leader of each now lists its parent's records at each interval,
+and before it writes its own. If a sibling precedes it, it writes the record that this sibling supersedes it, and the existing refusal and `cluster resume` do the rest.
+
+- A cluster that finds a sibling's record before it has written its own yields, and writes none. With only the order of IDs, a site that died just after its creation could
+  return months later and stop production.
+- Of two with records, the lower ID continues.
+- No cluster writes a record against a sibling: a restarted first successor cannot know that the second has superseded it on purpose.
+- Siblings in the lineage, and those that the parent or the cluster itself has overridden, do not count.
+
+The one that yields can acknowledge appends for up to one interval.
+
 ## What remains
 
 Old voters that were only cut off, and cannot read the archive, keep acknowledging. No record can stop them without making every append depend on the archive. The pinned cluster ID keeps

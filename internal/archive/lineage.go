@@ -99,13 +99,10 @@ func (a *Archiver) getLineage(clusterID event.ClusterID) (_ Lineage, exists bool
 func (a *Archiver) announceLineage(ctx context.Context) error {
 	clusterID := a.voter.GetClusterID()
 	lineage, exists := a.getLineage(clusterID)
-	if supersededIDs := lineage.ListSupersededIDs(); exists && supersededIDs != nil && !a.isSuccessionAnnounced.Load() {
-		for _, supersededID := range supersededIDs {
-			if err := a.newWriter(clusterID).RecordSuccession(ctx, supersededID); err != nil {
-				return fmt.Errorf("this cluster cannot tell cluster %s that it is superseded: %w", supersededID, err)
-			}
+	if exists && lineage.Purpose == PurposeSupersede {
+		if err := a.announceSuccession(ctx, clusterID, lineage); err != nil {
+			return err
 		}
-		a.isSuccessionAnnounced.Store(true)
 	}
 	if !exists || lineage.ClusterID == clusterID {
 		return nil

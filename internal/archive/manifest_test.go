@@ -194,7 +194,8 @@ func TestSupersededParentRefusesAppendsUntilItIsResumed(t *testing.T) {
 		segmenttest.RequireNoError(t, parent.GetAppendRefusal())
 
 		// The override covers no later successor.
-		startLeader(t, store, newRestoredVoter(Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}), event.ClusterID{6})
+		later := Lineage{ParentID: testClusterID, Purpose: PurposeSupersede, EarlierSuccessorIDs: []event.ClusterID{successorID}}
+		startLeader(t, store, newRestoredVoter(later), event.ClusterID{6})
 		parent.FindSuccessors(t.Context(), testClusterID)
 		requireErrorText(t, parent.GetAppendRefusal(), event.ClusterID{6}.String())
 	})
@@ -215,6 +216,36 @@ func TestOnlyTheLastSuccessorAcceptsAppends(t *testing.T) {
 		requireErrorText(t, first.GetAppendRefusal(), event.ClusterID{3}.String())
 		segmenttest.RequireNoError(t, second.GetAppendRefusal())
 	})
+}
+
+func TestOneOfTwoUnrelatedSuccessorsAcceptsAppends(t *testing.T) {
+	lowerID, higherID, drillID := event.ClusterID{3}, event.ClusterID{4}, event.ClusterID{2}
+	for _, isConcurrent := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			store, lineage := &memoryStore{}, Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}
+			newWriter := newTestArchiver(store, &memoryVoter{}, "a", "a").newWriter
+			// A record that the parent has overridden stops no sibling.
+			segmenttest.RequireNoError(t, newWriter(drillID).RecordSuccession(t.Context(), testClusterID))
+			segmenttest.RequireNoError(t, newWriter(testClusterID).WriteManifest(t.Context(), Manifest{OverriddenSuccessors: []string{drillID.String()}}))
+			higher, _ := startLeader(t, store, newRestoredVoter(lineage), higherID)
+			if isConcurrent {
+				segmenttest.RequireNoError(t, newWriter(lowerID).RecordSuccession(t.Context(), testClusterID))
+			}
+			lower, stopLower := startLeader(t, store, newRestoredVoter(lineage), lowerID)
+			time.Sleep(2 * maxManifestInterval)
+			if !isConcurrent {
+				segmenttest.RequireNoError(t, higher.GetAppendRefusal())
+				requireErrorText(t, lower.GetAppendRefusal(), "--superseded-by "+higherID.String())
+				return
+			}
+			segmenttest.RequireNoError(t, lower.GetAppendRefusal())
+			requireErrorText(t, higher.GetAppendRefusal(), "--superseded-by "+lowerID.String())
+			stopLower()
+			segmenttest.RequireNoError(t, higher.OverrideSuccessor(t.Context(), lowerID))
+			time.Sleep(2 * maxManifestInterval)
+			segmenttest.RequireNoError(t, higher.GetAppendRefusal())
+		})
+	}
 }
 
 func TestEventsAfterTheRestoreNeedAcceptsLoss(t *testing.T) {
