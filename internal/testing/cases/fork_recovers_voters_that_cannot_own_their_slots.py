@@ -59,7 +59,7 @@ def check_clone_supersedes_parent():
     start_members(cluster.voters)
     expect_fork(cluster, acknowledged, "--supersede")
     cluster.wait_until_archived(len(acknowledged))
-    expect(poll_until(lambda: any(os.path.isdir(f"{entry.path}/successors") for entry in os.scandir("archive")), 10),
+    expect(poll_until(lambda: any(os.path.isfile(f"{entry.path}/successors/{cluster.id}") for entry in os.scandir("archive")), 10),
            "the fork did not record that it supersedes its parent")
     stop_members(cluster.voters)
     for voter, directory in zip(cluster.voters, original_directories):
