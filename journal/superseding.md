@@ -42,6 +42,7 @@ the command then refused the parent's archive, depending on timing. It now reads
 
 `cluster create` compared only offsets, and a revocation has none (wrong-982). Comparing indexes alone would refuse after an election, a cursor save or the parent's own archive
 record. So the lineage has the last index that `restore` searched, and `cluster create` reads the parent's later objects and refuses only if one revokes a token.
+The first version skipped denied and lost objects silently (wrong-1040), so it now also refuses unless it has read every later batch.
 Rejected: having the first leader commit those revocations. The token would be valid until that commit, unless every member's readiness waited for the archive.
 
 ## Two successors at once

@@ -39,7 +39,8 @@ type Lineage struct {
 	Purpose    Purpose
 	// PlannedEndOffset is the highest end of the parent's log that the plan of a restore has shown. It is 0 for a fork.
 	PlannedEndOffset event.Offset
-	// SearchedIndex is the parent's last committed batch that a restore has searched for token revocations. It is 0 for a fork.
+	// SearchedIndex is the parent's last committed batch that a restore has searched for token revocations, or has reported as lost.
+	// It is 0 for a fork.
 	SearchedIndex event.Index
 	// EarlierSuccessorIDs had replaced the parent, directly or not. With PurposeSupersede, this cluster supersedes them too.
 	EarlierSuccessorIDs []event.ClusterID

@@ -258,6 +258,21 @@ func TestEventsAfterTheRestoreNeedAcceptsLoss(t *testing.T) {
 	segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{AcceptsLoss: true}))
 }
 
+func TestUnreadableObjectsAfterTheRestoreNeedAcceptsLoss(t *testing.T) {
+	archiver, store, _, objects := buildRecordedArchive(t, 3)
+	last := objects[2]
+	lineage := Lineage{ParentID: testClusterID, Purpose: PurposeSupersede, PlannedEndOffset: last.End.EndOffset, SearchedIndex: objects[0].End.Index}
+	tail := buildRestoredTail(lineage.BuildWrite())
+	segmenttest.RequireNoError(t, archiver.newWriter(testClusterID).WriteManifest(t.Context(), Manifest{LastObject: NewManifestObject(last)}))
+	segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}))
+	for _, object := range objects[1:] {
+		contents, _ := store.objects.LoadAndDelete(object.GetKey())
+		requireErrorText(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}), "may revoke tokens")
+		segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{AcceptsLoss: true}))
+		store.objects.Store(object.GetKey(), contents)
+	}
+}
+
 func TestSupersedingForkHasAllThatTheArchiveShows(t *testing.T) {
 	archiver, _, _, objects := buildRecordedArchive(t, 3)
 	last := objects[len(objects)-1]

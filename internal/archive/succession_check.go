@@ -61,29 +61,37 @@ func (a *Archiver) checkPlannedEnd(ctx context.Context, lineage Lineage) error {
 		if err == nil && manifest.LastObject.EndIndex <= lineage.SearchedIndex {
 			return nil
 		}
-		return a.checkLaterRevocations(ctx, lineage)
+		return a.checkLaterRevocations(ctx, lineage, manifest.LastObject.EndIndex)
 	}
 	return fmt.Errorf("the archive %s shows that cluster %s has reached offset %d, and the restore knew of no event from offset %d on, as when that "+
 		"cluster has run since; restore it again, or pass --accept-loss to drop those events and any token revocations among them",
 		a.config.Store, lineage.ParentID, manifest.GetEndOffset(), lineage.PlannedEndOffset)
 }
 
-// checkLaterRevocations fails if an archived batch of the parent after lineage.SearchedIndex revokes a token. Other control records are harmless.
-func (a *Archiver) checkLaterRevocations(ctx context.Context, lineage Lineage) error {
+// checkLaterRevocations fails if an archived batch of the parent after lineage.SearchedIndex revokes a token, or is unreadable.
+// Other control records are harmless.
+func (a *Archiver) checkLaterRevocations(ctx context.Context, lineage Lineage, manifestEndIndex event.Index) error {
 	listings, err := a.reader.ListClusters(ctx, lineage.ParentID)
 	if err != nil {
 		return err
 	}
-	later, hasRevocation := listings[lineage.ParentID], false
+	later, hasRevocation, isRead := listings[lineage.ParentID], false, map[event.Index]bool{}
+	endIndex := max(manifestEndIndex, later.GetEndIndex(), lineage.SearchedIndex)
 	later.objects = slices.DeleteFunc(later.objects, func(object Reference) bool { return object.End.Index <= lineage.SearchedIndex })
 	_, err = a.reader.ScanListedObjects(ctx, later, nil, func(batch event.Batch) {
-		hasRevocation = hasRevocation || batch.Index() > lineage.SearchedIndex && tokenstore.HasRevocation(batch)
+		if batch.Index() > lineage.SearchedIndex {
+			hasRevocation, isRead[batch.Index()] = hasRevocation || tokenstore.HasRevocation(batch), true
+		}
 	})
-	if !hasRevocation {
+	switch {
+	case hasRevocation:
+		return fmt.Errorf("the archive %s shows that cluster %s has revoked a token since the restore, and the new cluster would accept that token; "+
+			"restore it again, or pass --accept-loss and repeat the revocation", a.config.Store, lineage.ParentID)
+	case err != nil || event.Index(len(isRead)) >= endIndex-lineage.SearchedIndex:
 		return err
 	}
-	return fmt.Errorf("the archive %s shows that cluster %s has revoked a token since the restore, and the new cluster would accept that token; "+
-		"restore it again, or pass --accept-loss and repeat the revocation", a.config.Store, lineage.ParentID)
+	return fmt.Errorf("the archive %s shows that cluster %s has run since the restore, and its later objects, which may revoke tokens, are missing, "+
+		"damaged or denied; make them readable, or pass --accept-loss and repeat any revocation", a.config.Store, lineage.ParentID)
 }
 
 // CheckForkEnd fails if a fork with lineage supersedes a parent whose archive shows batches after lastIndex, the end of the fork's log.

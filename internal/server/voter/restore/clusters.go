@@ -113,7 +113,7 @@ func (s *selection) buildLineage(purpose archive.Purpose, plan *Result) archive.
 	if purpose == archive.PurposeSupersede {
 		lineage.EarlierSuccessorIDs = s.listSuccessors()
 		lineage.PlannedEndOffset = max(plan.AvailableEndOffset, s.manifests[s.clusterID].GetEndOffset())
-		lineage.SearchedIndex = max(s.provenEndIndex, s.listings[s.clusterID].GetEndIndex())
+		lineage.SearchedIndex = max(s.provenEndIndex, s.listings[s.clusterID].GetEndIndex(), s.manifests[s.clusterID].LastObject.EndIndex)
 	}
 	return lineage
 }
