@@ -38,6 +38,8 @@ def run_backups_page(cluster, acknowledged):
     rehearsal = start_process("rehearsal.log", "bash", "-e", "-c", rehearse, start_new_session=True)
     expect(poll_until(Server("127.0.0.1").is_ready, 40), f"the rehearsal is not ready: {Path('rehearsal.log').read_text()}")
     Server("127.0.0.1").expect_events(acknowledged, "in the rehearsal")
+    manifest = Path("archive", Server("127.0.0.1").get_status()["cluster_id"], "manifest")
+    expect(poll_until(manifest.exists, 10), "the rehearsal wrote no manifest")
     os.killpg(rehearsal.pid, signal.SIGTERM)
     stop_processes([rehearsal], signal.SIGTERM)
 
