@@ -17,7 +17,7 @@ def check_old_offset_is_refused():
     cluster.start_until_ready().voters[0].append_events("lost", 10)
     require(len(cluster.voters[0].read_request_ids()) == 30, "the reader did not reach offset 30")
     stop_members(cluster.voters)
-    require(not (message := cluster.restore_voters()), f"restore failed: {message}")
+    require(not (message := cluster.restore_voters("--accept-loss")), f"restore failed: {message}")
     acknowledged = cluster.start_until_ready().voters[0].append_events("payment", 20)
     require(min(acknowledged) == 20, f"the restored log ends at {min(acknowledged)}, expected 20")
     result = json.loads(run_required("bin/shared_client_readers", cluster.voters[0].address, 30, "none" if IS_CONTROL else "replay"))
