@@ -57,6 +57,6 @@ and a missing last segment is no longer named from its sparse index file. The un
 ## What remains
 
 - Two successors that are created within the moment before either writes its record both run, until [one yields](superseding.md#two-successors-at-once).
-- A cluster of v0.3.0 has no manifest, so a drill with `--supersede` and only its archive is not refused. That cluster refuses appends once it is upgraded, until `cluster resume`.
+- A cluster of v0.3.0 has no manifest, so a drill with `--supersede` and only its archive is refused only [until `--attest-stopped`](superseding.md#a-parent-without-a-manifest). That cluster then refuses appends once it is upgraded, until `cluster resume`.
 - A superseded cluster still accepts cursor writes and token revocations, which its successor does not get.
 - Not reached: buckets, loads above 2,000 appends a second, power cuts during a backup, and five-voter clusters in the superseding cases.

@@ -58,6 +58,14 @@ and before it writes its own. If a sibling precedes it, it writes the record tha
 
 The one that yields can acknowledge appends for up to one interval.
 
+## A parent without a manifest
+
+An idle cluster of v0.3.0 writes nothing to its archive, and its registrations have no addresses, so no check can tell it from a destroyed one (hang-985). `restore --supersede`
+refuses there until the operator states it with `--attest-stopped`. Rejected:
+
+- One more loss in the plan. The case passed, but such an archive needs `--accept-loss` anyway, so it stopped no one.
+- Writing no record for such a parent, or ignoring records at the upgrade. After a real failover, old voters that return with the new release would acknowledge appends.
+
 ## What remains
 
 Old voters that were only cut off, and cannot read the archive, keep acknowledging. No record can stop them without making every append depend on the archive. The pinned cluster ID keeps

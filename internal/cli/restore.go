@@ -31,6 +31,7 @@ type restoreOptions struct {
 	endOffset         uint64
 	minEndOffset      uint64
 	acceptsLoss       bool
+	attestsStopped    bool
 	purpose           purposeFlags
 	adminCredentials  string
 	devVoterCount     int
@@ -67,6 +68,7 @@ The cluster gets a new ID, which old members and readers cannot mistake for the 
 	flags.Uint64Var(&options.minEndOffset, "min-end-offset", 0, "fail if the log would end below `OFFSET`, such as the last one that monitoring saw")
 	flags.BoolVar(&options.acceptsLoss, "accept-loss", false, "restore although the plan lists known or possible losses")
 	options.purpose.addFlags(flags)
+	flags.BoolVar(&options.attestsStopped, "attest-stopped", false, "state that the old cluster is stopped, where --supersede cannot check that")
 	flags.StringVar(&options.adminCredentials, "admin-credentials", "", "`DIR` with ca.pem and token, with which --supersede asks the old addresses for their cluster")
 	flags.IntVar(&options.devVoterCount, "dev-voters", 0, "make DIR the --data-dir of a dev cluster with `N` voters")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON instead of text")
@@ -76,7 +78,7 @@ The cluster gets a new ID, which old members and readers cannot mistake for the 
 func (o *restoreOptions) buildConfig(command *cobra.Command) (config restore.Config, err error) {
 	config = restore.Config{
 		SourceDirectories: o.sourceDirectories, ClusterID: event.ClusterID(o.clusterID), Preferred: o.preferred,
-		MinEndOffset: event.Offset(o.minEndOffset), AcceptsLoss: o.acceptsLoss, ProbeVoter: o.probeVoter,
+		MinEndOffset: event.Offset(o.minEndOffset), AcceptsLoss: o.acceptsLoss, AttestsStopped: o.attestsStopped, ProbeVoter: o.probeVoter,
 	}
 	if config.Purpose, err = o.purpose.getPurpose(); err != nil {
 		return config, err

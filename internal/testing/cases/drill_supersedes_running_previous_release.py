@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """Steps: production runs v0.3.0, which writes no manifest. A drill restores its archive with --supersede by mistake, and creates a cluster. Production is then upgraded.
-Expected: the drill is refused, or else production keeps acknowledging appends. CONTROL=1 restores with --rehearsal."""
+Expected: the drill is refused, even with --accept-loss, or else production keeps acknowledging appends. CONTROL=1 restores with --rehearsal."""
 import os
 import signal
 
@@ -17,7 +17,9 @@ def check_production_outlasts_drill():
     production.start_until_ready()
     voter.append_events("payment", 5)
     production.wait_until_archived(5)
-    if run_restore("--archive", "archive", "--data-dir", drill.voters[0].data_directory, *["--supersede"] * (not IS_CONTROL)).returncode == 0:
+    result = run_restore("--archive", "archive", "--accept-loss", "--data-dir", drill.voters[0].data_directory, *["--supersede"] * (not IS_CONTROL))
+    expect(result.returncode == 0 or "may still be running" in result.stderr, f"restore failed for another reason: {result.stderr}")
+    if result.returncode == 0:
         start_members(drill.voters)
         if not drill.creation_error:
             drill.voters[0].append_events("drill", 1)

@@ -37,7 +37,7 @@ def check_release(release):
 
     run_required(QUORLOG, "backup", leader.data_directory, "--output", f"backup-{release}")
     for index, source in enumerate([leader.data_directory, f"backup-{release}", follower.data_directory]):
-        plan = json.loads(require_restore("--json", "--archive", "archive", "--source", source, "--supersede", "--accept-loss", "--data-dir", f"output-{release}-{index}"))
+        plan = json.loads(require_restore("--json", "--archive", "archive", "--source", source, "--supersede", "--attest-stopped", "--accept-loss", "--data-dir", f"output-{release}-{index}"))
         expect(plan["end_offset"] == max(summary["end_offset"] for summary in plan["sources"]) > len(expected), f"with {source}, restore printed {plan}")
 
     restored, fork, last = (set_voter_count(Cluster(f"{role}-{release}", flags), 1) for role in ("restored", "fork", "last"))

@@ -130,6 +130,16 @@ func TestSupersedeIsRefusedWhileALaterSuccessorAnswers(t *testing.T) {
 	requireRestoredLog(t, config, log)
 }
 
+func TestSupersedeWithoutManifestOrAddressesNeedsAttestation(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(10), newStore(t)
+	uploadLog(t, store, log, 5)
+	RequireNoError(t, os.Remove(filepath.Join(store.String(), testClusterID.String(), "manifest")))
+	requireFailure(t, Config{Store: store, Purpose: archive.PurposeSupersede, AcceptsLoss: true}, "may still be running", "--attest-stopped")
+	requireRestoredLog(t, Config{Store: store, Purpose: archive.PurposeSupersede, AcceptsLoss: true, AttestsStopped: true}, log)
+	requireRestoredLog(t, Config{Store: store, Purpose: archive.PurposeRehearsal, AcceptsLoss: true}, log)
+}
+
 func TestFollowersExtendTheArchiveUpToAHole(t *testing.T) {
 	t.Parallel()
 	log, store := buildLog(40), newStore(t)

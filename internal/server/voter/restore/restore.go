@@ -36,6 +36,8 @@ type Config struct {
 	MinEndOffset event.Offset
 	AcceptsLoss  bool
 	Purpose      archive.Purpose
+	// AttestsStopped is the operator's statement that the cluster is stopped. archive.PurposeSupersede needs it if no source allows a check.
+	AttestsStopped bool
 	// ProbeVoter returns the cluster ID of the member at address, or "" if none answers. Only archive.PurposeSupersede needs it.
 	ProbeVoter func(ctx context.Context, address string) (clusterID string, _ error)
 	// DataDirectories are empty or missing.
