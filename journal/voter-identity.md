@@ -76,7 +76,7 @@ The first fix for the last one lowered the threshold when an unrecognized peer h
 both while a peer was writing its next incarnation. It also could not catch a copy at the same addresses, which we first judged indistinguishable from a rollback.
 
 That was the wrong question. The two need not be told apart, if the voter stops whenever it could be either. Every rule so far had looked for evidence *against* a directory.
-The present one requires proof *for* it, from the limit on lost disks ([docs/safety.md](../docs/safety.md#a-directory-from-a-copy-of-the-cluster)). It is rarely needed, because peers
+The present one requires proof *for* it, from the limit on lost disks ([docs/safety.md](../docs/safety.md#a-directory-from-a-clone)). It is rarely needed, because peers
 almost always hold a batch of the same term, and that alone is proof. The cost is an attestation after some double faults that used to recover by themselves.
 
 The next audit read that a cluster and its copy build the same first batch if both elect the same term from the same log: the nonce in its timestamp was raised to the previous
