@@ -108,6 +108,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [kafka-replicated-groups](kafka-replicated-groups.md): Kafka groups and commit metadata in the replicated state
 - [partition-counts](partition-counts.md): The voters count each partition's events
 - [requiring-wire-version-3](requiring-wire-version-3.md): Members and clients need wire version 3
+- [kafka-python-iterator](kafka-python-iterator.md): kafka-python's iterator
 
 ## Security
 
@@ -527,3 +528,4 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [stale-missed-fence](stale-missed-fence.md): The status blamed healthy voters for a missed fence
 - [token-expiry-after-clock-step](token-expiry-after-clock-step.md): A cached grant outlived its expiry after a clock step
 - [unreadable-batch-passes-for-equal-history](unreadable-batch-passes-for-equal-history.md): An unreadable archived batch passed for an equal history
+- [hang-920-group-consumer-resumes-late](hang-920-group-consumer-resumes-late.md): hang-920: A franz-go group consumer resumes late after an outage (open)
