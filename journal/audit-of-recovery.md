@@ -69,4 +69,12 @@ The model has neither attested epochs nor empty witnesses. No new case runs thes
 
 ## Seeds
 
-Before these fixes, 8,750 seeds passed.
+| Code | Seeds | Failed | Attestations after an interrupted clone | Other attestations | Wipes of an image |
+|---|---|---|---|---|---|
+| Before the audit | 8,750 | 0 | not counted | not counted | none possible |
+| With the fixes of loss-950 to hang-953 | 15,000 | 0 | 163 | 0 | 1 |
+| With that of loss-980 | 11,250 | 0 | 124 | 3 | 2 |
+| With that of loss-984, the final Raft code | 17,500 | 0 | 200 | 4 | 3 |
+
+Half of the seeds have an archive, approximately, and no seed ran twice. The goal of 100,000 seeds on the final code was not reached, and the last three columns are tolerated waits.
+`open_bugs_test.go` requires that loss-954 and hang-955 still occur.
