@@ -22,3 +22,17 @@ Each end-to-end test under the race detector, each planted bug and each case is 
 - **`wait4` alone cannot measure a case,** because the kernel reaps a PID namespace's processes without charging them to its first one. The harness now reaps them itself.
 - **Costs that were recorded on busy CPUs** have long wall times and therefore low mean loads. A run with them packed a real-time set to 90%. Record them on an idle machine.
 - **The planted bug for the power cuts** first ran the whole of `random_power_cuts.py`, which took 226 s and 300 CPU seconds to list its violations. It now stops at the first finding, after about 40 s.
+
+## Result
+
+The target was 15 minutes on 32 cores, and it is missed. With the long cases and the new features there are about 990 checks, which use about 30,000 CPU seconds: 16 minutes of all 32 cores even without headroom.
+On 24 cores, of which the host withheld up to a third, 800 of them had ended after 29 minutes.
+
+| What stands in the way | Possible remedy |
+|---|---|
+| The race detector's tests, the cases and the scenarios use most of the CPU time, and need headroom on top | Merge the cases that differ in one parameter; skip the warm-up where no check reads it |
+| The 15 exclusive jobs hold every set for the first minutes, and `integration` uses only 3 of its 8 CPUs | Split `integration` by test |
+| Each scenario reserves 2.5 CPUs, because its count of elections is now enforced and a starved leader is rightly replaced | Smaller clusters |
+
+The stricter checks found faults at once. Two scenarios did not inject what they claimed on busy CPUs, and a long case that had never run in CI showed that a `Producer`'s appends overtook each other.
+Bugs whose cases depend on timing cannot be required to fail, so they got the state `intermittent`.
