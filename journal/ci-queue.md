@@ -26,7 +26,7 @@ Each end-to-end test under the race detector, each planted bug and each case is 
 ## Result
 
 The target was 15 minutes on 32 cores, and it is missed. With the long cases and the new features there are about 990 checks, which use about 30,000 CPU seconds: 16 minutes of all 32 cores even without headroom.
-On 24 cores, of which the host withheld up to a third, 800 of them had ended after 29 minutes.
+A fresh clone takes 23 minutes on 32 idle cores, against 34 before with fewer checks.
 
 | What stands in the way | Possible remedy |
 |---|---|

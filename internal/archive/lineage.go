@@ -100,7 +100,7 @@ func (a *Archiver) getLineage(clusterID event.ClusterID) (_ Lineage, exists bool
 func (a *Archiver) announceLineage(ctx context.Context) error {
 	clusterID := a.voter.GetClusterID()
 	lineage, exists := a.getLineage(clusterID)
-	if exists && lineage.Purpose == PurposeSupersede {
+	if exists && len(lineage.ListSupersededIDs()) > 0 {
 		if err := a.announceSuccession(ctx, clusterID, lineage); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ var plantedRestoreBugs = []struct {
 	{"TestOnlyTheLastSuccessorAcceptsAppends", plantedBug{"second-successor-starts", "archive/succession_check.go",
 		"otherID.IsZero()", "true"}},
 	{"TestSupersedingForkHasAllThatTheArchiveShows", plantedBug{"fork-drops-archived-batches", "archive/succession_check.go",
-		"endIndex <= lastIndex && ", ""}},
+		"endIndex <= lastIndex", "(true || endIndex <= lastIndex)"}},
 	{"TestEventsAfterTheRestoreNeedAcceptsLoss", plantedBug{"creation-drops-later-events", "archive/succession_check.go",
 		"manifest.GetEndOffset() <= lineage.PlannedEndOffset", "true"}},
 	{"TestSupersedeIsRefusedWhileAVoterAnswers", plantedBug{"answering-parent-is-superseded", "server/voter/restore/clusters.go",
