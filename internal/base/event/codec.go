@@ -2,7 +2,6 @@ package event
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,7 +13,7 @@ import (
 // Codec is the compression of a batch's payload block. Its values are part of the batch format.
 // With CodecNone the block is the payloads themselves, and otherwise:
 //
-//	uncompressed length u32 | one S2 block or one Zstandard frame
+//	uncompressed length u32 | one S2 block, or one or more Zstandard frames
 type Codec uint8
 
 // The codecs. journal/compression.md compares them.
@@ -64,13 +63,23 @@ var (
 	}}
 )
 
-// appendBlock appends the compressed block of payloads to target. c is not CodecNone.
-func (c Codec) appendBlock(target, payloads []byte) []byte {
-	target = binary.LittleEndian.AppendUint32(target, uint32(len(payloads)))
-	if c == CodecS2 {
+func isWorthDecoding(compressedBytes, payloadBytes int) bool {
+	return compressedBytes <= payloadBytes-payloadBytes/minSavingDivisor
+}
+
+// appendCompressed appends one S2 block or one Zstandard frame to target, or nothing without payloads. c is not CodecNone.
+func (c Codec) appendCompressed(target, payloads []byte) []byte {
+	switch {
+	case len(payloads) == 0:
+		return target
+	case c == CodecS2:
 		target = slices.Grow(target, s2.MaxEncodedLen(len(payloads)))
 		return target[:len(target)+len(s2.Encode(target[len(target):cap(target)], payloads))]
 	}
+	return appendZstdFrame(target, payloads)
+}
+
+func appendZstdFrame(target, payloads []byte) []byte {
 	encoder := zstdEncoders.Get().(*zstd.Encoder)
 	defer zstdEncoders.Put(encoder)
 	return encoder.EncodeAll(payloads, target)
@@ -78,19 +87,22 @@ func (c Codec) appendBlock(target, payloads []byte) []byte {
 
 // decodeBlock fills target, which has the block's stated uncompressed length, and may overwrite
 // its spare capacity. A block that decodes to any other length fails without allocating it.
-func (c Codec) decodeBlock(target, block []byte) (err error) {
-	var decoded []byte
+func (c Codec) decodeBlock(target, block []byte) error {
 	encoded := block[blockPrefixBytes:]
-	if c == CodecS2 {
-		if length, err := s2.DecodedLen(encoded); err == nil && length != len(target) {
-			return fmt.Errorf("it states %d decoded bytes, expected %d", length, len(target))
-		}
-		decoded, err = s2.Decode(target, encoded)
-	} else {
-		decoder := zstdDecoders.Get().(*zstd.Decoder)
-		defer zstdDecoders.Put(decoder)
-		decoded, err = decoder.DecodeAll(encoded, target[:0])
+	if c != CodecS2 {
+		return decodeZstdFrames(target, encoded)
 	}
+	if length, err := s2.DecodedLen(encoded); err == nil && length != len(target) {
+		return fmt.Errorf("it states %d decoded bytes, expected %d", length, len(target))
+	}
+	_, err := s2.Decode(target, encoded)
+	return err
+}
+
+func decodeZstdFrames(target, frames []byte) error {
+	decoder := zstdDecoders.Get().(*zstd.Decoder)
+	defer zstdDecoders.Put(decoder)
+	decoded, err := decoder.DecodeAll(frames, target[:0])
 	if err == nil && len(decoded) != len(target) {
 		return fmt.Errorf("it decodes to %d bytes, expected %d", len(decoded), len(target))
 	}

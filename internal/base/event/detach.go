@@ -12,6 +12,7 @@ const maxDetachedBytes = 256 << 10
 // that waits longer than the others of its read would keep them in memory without a charge.
 func (a *Append) Detach() {
 	if len(a.Payload) < maxDetachedBytes {
-		a.Payload, a.Writer = slices.Clone(a.Payload), strings.Clone(a.Writer)
+		a.Payload, a.Frame = slices.Clone(a.Payload), nil
+		a.RequestID, a.After, a.Writer = strings.Clone(a.RequestID), strings.Clone(a.After), strings.Clone(a.Writer)
 	}
 }

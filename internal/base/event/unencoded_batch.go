@@ -70,7 +70,7 @@ func (d *UnencodedBatch) Encode(codec Codec) DetachedBatch {
 	directoryLength := len(buffers.prefix) - BatchHeaderBytes
 	buffers.prefix = appendControlRecords(buffers.prefix, d.ControlRecords)
 	buffers.parts = append(buffers.parts[:0], buffers.prefix)
-	if codec != CodecNone && isCompressible(d.Appends, payloadBytes) && buffers.compressPayloads(codec, d.Appends) {
+	if codec != CodecNone && isCompressible(d.Appends, payloadBytes) && buffers.compressPayloads(codec, d.Appends, payloadBytes) {
 		buffers.parts = append(buffers.parts, buffers.block)
 	} else {
 		codec, buffers.parts = CodecNone, append(buffers.parts, buffers.writerRuns)
@@ -94,14 +94,23 @@ func (d *UnencodedBatch) Encode(codec Codec) DetachedBatch {
 	return batch
 }
 
-// compressPayloads fills block, and reports whether it saves enough to be worth decoding.
-func (b *encodeBuffers) compressPayloads(codec Codec, appends []Append) bool {
+// compressPayloads fills block, and reports whether it saves enough to be worth decoding. It keeps each
+// PayloadFrame whose appends are complete, and compresses the payloads between those frames.
+func (b *encodeBuffers) compressPayloads(codec Codec, appends []Append, payloadBytes int) bool {
+	payloadBytes += len(b.writerRuns)
+	b.block = binary.LittleEndian.AppendUint32(b.block[:0], uint32(payloadBytes))
 	b.payloads = append(b.payloads[:0], b.writerRuns...)
-	for i := range appends {
-		b.payloads = append(b.payloads, appends[i].Payload...)
+	for len(appends) > 0 {
+		frame := appends[0].Frame
+		if count := frame.countCoveredAppends(appends); count > 0 && codec == CodecZstd {
+			b.block = append(codec.appendCompressed(b.block, b.payloads), frame.compressed...)
+			b.payloads, appends = b.payloads[:0], appends[count:]
+		} else {
+			b.payloads, appends = append(b.payloads, appends[0].Payload...), appends[1:]
+		}
 	}
-	b.block = codec.appendBlock(b.block[:0], b.payloads)
-	return len(b.block) <= len(b.payloads)-len(b.payloads)/minSavingDivisor
+	b.block = codec.appendCompressed(b.block, b.payloads)
+	return isWorthDecoding(len(b.block), payloadBytes)
 }
 
 // AttachTo completes the header in place, so that the batch follows previous. The timestamp is

@@ -25,6 +25,7 @@ import (
 //	                echo          the probe's time u64
 //	                ping          (empty; answered by an announcement)
 //	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
+//	                block         see block.Encoder (from wire version 4, which has no other request with an append)
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | route u8 | optional send time u64 | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit log position |
 //	                              busy bool | leader silent bool | commit stalled bool |
@@ -34,6 +35,7 @@ import (
 //	                probe         time u64 | round trip ns uvarint | peers' round trip ns uvarint | slow bool
 //	                log position reply     the voter's log position at the requested index
 //	                log position unreadable the requested log position, whose batch the voter cannot read (from wire version 3)
+//	                block reply   see block.Reply.Encode (from wire version 4)
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
 //	                              receipt, commit log position, problem or document bytes
 //	                marked reply  (the same, from a congested leader; see admission.Marker)
@@ -58,6 +60,8 @@ const (
 	kindLogPositionUnreadable
 	kindLogPositionRetry
 	kindClock
+	kindBlock
+	kindBlockReply
 )
 
 // The values of a request's route field.
