@@ -6,14 +6,16 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/server/voter/node"
+	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
 
 // leaderService implements uplink.Leader.
-type leaderService struct {
-	chain.Appender
-	consensus *consensus
+type leaderService struct{ consensus *consensus }
+
+// SubmitBlock implements uplink.Leader.
+func (l leaderService) SubmitBlock(requests []sequencer.Request) {
+	l.consensus.pipeline.SubmitBlock(requests)
 }
 
 // ConfirmCommit waits for a heartbeat round that begins after the call.

@@ -130,7 +130,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	defer stopWithin(diskShutdownTimeout, stopTokenStore)
 	reporter := &statusReporter{host: host, consensus: c, storage: storage, directory: directory}
 	err = host.Serve(serving, member.Role{
-		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
+		Appender: host.Uplink,
 		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
 		KeyIndex: keyindex.NewClient(c.log), AddCursorStatus: reporter.addCursorStatus, ClusterCommander: c.creation, Assigner: c.assigner,
 		Handlers: transport.Handlers{
@@ -203,15 +203,15 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		EstimateLatestTime: c.wallClocks.estimateLatestTime,
 		FindPartitionCount: func(topic string) int { return c.state.FindPartitionCount(topic) },
-		GroupReplies:       func(deliver func()) { c.uplinkServer.GroupReplies(deliver) }, ConfirmCommit: leaderService{consensus: c}.ConfirmCommit,
-		GetAppendRefusal: c.tieredLog.getAppendRefusal,
+		ConfirmCommit:      leaderService{consensus: c}.ConfirmCommit,
+		GetAppendRefusal:   c.tieredLog.getAppendRefusal,
 	})
 	c.state = openState(host, c.log, c.tieredLog.Base)
 	c.features = newFeatureLevel(c, image.Committed.Index)
 	c.watcher = leaderprobe.New(leaderprobe.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})
 	c.elections = electionlog.NewRecorder(config.Name, c.getEvidenceLocked)
 	c.uplinkServer = uplink.NewServer(uplink.ServerConfig{
-		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
+		Identity: host.Identity, Leader: leaderService{consensus: c}, GetLeadership: c.getLeadership,
 		GetLeaderSilence: c.getLeaderSilence, Client: host.Uplink, Logger: config.Logger,
 		HasFewThreads: hasFewThreads, GetIncarnationNonce: func() uint64 { return c.mesh.nonce },
 	})

@@ -9,7 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/server/voter/node"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
-	"github.com/quorlog/quorlog/internal/write/admission"
+	"github.com/quorlog/quorlog/internal/write/block"
 	"github.com/quorlog/quorlog/internal/write/forward"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
@@ -27,7 +27,7 @@ type intake struct {
 	logPosition   event.LogPosition
 	rejectedCount int
 
-	marker admission.Marker
+	blocks sequencer.BlockReader
 	// proposalTimes belong to the uncommitted batches through log position.
 	proposalTimes []clock.Instant
 }
@@ -46,6 +46,7 @@ func (v *voter) openIndex() {
 	})
 	c.checker.requireSuccess(err)
 	v.intake = &intake{voter: v, index: index}
+	v.intake.blocks.FindAuthenticator = c.findAuthenticator
 	v.intake.sequencing, v.intake.stepTimer = node.NewSequencing(v.intake, c.sequencerLimits), v.newTimer(v.intake.runStep)
 }
 
@@ -79,7 +80,7 @@ func (v *voter) maintainIndex() {
 func (in *intake) addControls(controls []node.Control) {
 	for _, control := range controls {
 		if control.Kind == node.ControlCommit && control.LogPosition.Term == in.logPosition.Term {
-			in.marker.ObserveCommitDuration(in.voter.getTime().Sub(in.proposalTimes[0]))
+			in.blocks.Grantor.ObserveCommitDuration(in.voter.getTime().Sub(in.proposalTimes[0]))
 			in.proposalTimes = in.proposalTimes[len(in.proposalTimes)-int(in.logPosition.Index-control.LogPosition.Index):]
 		}
 		in.queued.Controls = append(in.queued.Controls, control)
@@ -144,7 +145,7 @@ func (in *intake) StartLookup(lookup node.Lookup) error {
 	return nil
 }
 
-func (in *intake) StartDelivery(replies sequencer.Replies) { replies.Deliver() }
+func (in *intake) StartDelivery(replies sequencer.Replies) { replies.Deliver(in.voter.getTime()) }
 
 func (in *intake) BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.UnencodedBatch {
 	return current.NextControlBatch(&in.voter.state.queue, timestamp)
@@ -175,9 +176,9 @@ func convertError(err error) *problem.Error {
 	return problem.Convert(err, problem.OutcomeUnknown)
 }
 
-// serveRequest executes one copy of an operation from an uplink.
+// serveRequest executes one copy of an operation. Only scripts pass an append, which becomes a block of its own.
 func (v *voter) serveRequest(request forward.Request, reply func(forward.Outcome)) {
-	switch in := v.intake; request.Kind {
+	switch request.Kind {
 	case forward.KindConfirmCommit:
 		v.applyReplicaInput(func(now clock.Instant) {
 			if read, err := v.node.StartRead(now); err == nil {
@@ -190,13 +191,44 @@ func (v *voter) serveRequest(request forward.Request, reply func(forward.Outcome
 		v.serveStateWrite(request, reply)
 	default:
 		request.Append.Timeout = request.Timeout
-		in.queued.Requests = append(in.queued.Requests, &sequencer.Request{
-			Append: request.Append, ContentDigest: dedup.ComputeDigest(request.Append.Payload),
-			Deadline: request.GetDeadline(v.getTime()), AbsentBefore: in.index.Probe(request.Append.RequestID),
-			Callback: func(receipt event.Receipt, err error) {
-				reply(forward.Outcome{Receipt: receipt, Problem: convertError(err)})
-			},
-		})
-		in.scheduleStep()
+		v.serveBlock(&block.Block{Entries: []block.Entry{{Append: request.Append}}}, &outcomeSender{request.Append.EventCount, reply})
 	}
 }
+
+// serveBlock executes a block that is not indirect.
+func (v *voter) serveBlock(received *block.Block, sender block.Sender) {
+	in := v.intake
+	requests := in.blocks.ReadBlock(v.getTime(), received, sender)
+	for i := range requests {
+		request := &requests[i]
+		request.ContentDigest, request.AbsentBefore = dedup.ComputeDigest(request.Append.Payload), in.index.Probe(request.Append.RequestID)
+	}
+	in.queued.Blocks = append(in.queued.Blocks, requests)
+	in.scheduleStep()
+}
+
+// findAuthenticator returns that of the gateway's current process.
+func (c *cluster) findAuthenticator(name string) *block.Authenticator {
+	for _, gateway := range c.gateways {
+		if gateway.name == name {
+			return block.NewAuthenticator(gateway.receiptKey)
+		}
+	}
+	return nil
+}
+
+// outcomeSender is the block.Sender of a block with one append.
+type outcomeSender struct {
+	eventCount int
+	reply      func(forward.Outcome)
+}
+
+func (s *outcomeSender) QueueReply(reply *block.Reply) {
+	for _, run := range reply.Runs {
+		if run.Outcome != block.Deferred {
+			s.reply(forward.Outcome{Receipt: run.GetReceipt(s.eventCount), Problem: run.Problem})
+		}
+	}
+}
+
+func (s *outcomeSender) FlushReplies() {}

@@ -89,6 +89,14 @@ func (r *Reply) Encode(encoder *wire.Encoder) {
 	}
 }
 
+// GetReceipt returns that of the run's first append, which has eventCount events, or the zero value after a failure.
+func (r *Run) GetReceipt(eventCount int) event.Receipt {
+	if r.Outcome != Stored && r.Outcome != Duplicate {
+		return event.Receipt{}
+	}
+	return event.Receipt{Offset: r.Offset, Count: eventCount, Duplicate: r.Outcome == Duplicate}
+}
+
 // GetEndID returns the ID after the run's last.
 func (r *Run) GetEndID() ID { return r.FirstID + ID(r.Count) }
 
@@ -148,4 +156,13 @@ func decodeRun(decoder *wire.Decoder, previousEndID ID) Run {
 		copy(run.Tag[:], decoder.ReadRaw(len(run.Tag)))
 	}
 	return run
+}
+
+// Sender is the way back to the member that sent a block. Any goroutine may call it, and neither method blocks.
+// Replies of different goroutines may overtake each other, so Deferred can follow the final outcome.
+type Sender interface {
+	// QueueReply must not retain reply or its slices.
+	QueueReply(reply *Reply)
+	// FlushReplies follows the last of the replies that were decided together.
+	FlushReplies()
 }

@@ -24,6 +24,8 @@ type attempt struct {
 	isOriginal bool
 	// isHeld is true while the attempt waits for a predecessor or a deferred lookup.
 	isHeld bool
+	// isDetached is true once Request shares no memory with its block.
+	isDetached bool
 
 	// isHeldInChain is true while the attempt is at heapIndex in chain.held.
 	isHeldInChain bool

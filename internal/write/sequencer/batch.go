@@ -58,7 +58,7 @@ func (s *Sequencer) orderReadyAttempts() (states []*idState, batchBytes int) {
 
 func (s *Sequencer) orderAttempt(current *attempt) {
 	s.batchAppends = append(s.batchAppends, current.Append)
-	current.isOriginal, current.Append.Payload, current.Append.Writer = true, nil, ""
+	current.isOriginal, current.Append.Payload, current.Append.Frame = true, nil, nil
 	state := current.state
 	state.status = statusOrdered
 	state.original = dedup.Original{Offset: s.endOffset, EventCount: current.Append.EventCount, ContentDigest: current.ContentDigest}
@@ -80,4 +80,5 @@ func (s *Sequencer) holdAttempt(current *attempt) {
 	s.lookups.addIfUnresolved(current.predecessor, current.ChainPosition.ChainID)
 	current.predecessor.waiters.pushBack(current)
 	s.markHeld(current)
+	s.reserveConfirmationTime(current)
 }

@@ -17,6 +17,21 @@ func (s *Sequencer) getOrderDeadline(now clock.Instant, request *Request) clock.
 	return request.Deadline.Add(-min(max(request.Deadline.Sub(now)/4, commitMargin), maxOrderMargin))
 }
 
+// GetConfirmationTimeout returns the time for the heartbeat round that Replies.SplitUnconfirmed asks for.
+// A commit is such a round and a sync, so the time follows the distance between the voters.
+func (s *Sequencer) GetConfirmationTimeout() time.Duration {
+	return max(maxOrderMargin, 2*s.commitDuration)
+}
+
+// reserveConfirmationTime ends the wait for a predecessor early enough to confirm that it is missing.
+func (s *Sequencer) reserveConfirmationTime(current *attempt) {
+	if margin := s.GetConfirmationTimeout(); margin > maxOrderMargin {
+		expiry := &s.pending.orderDeadlines[current.setIndex]
+		*expiry = min(*expiry, current.Deadline.Add(-min(margin, current.Deadline.Sub(current.arrivalTime)/2)))
+		s.nextExpiry = min(s.nextExpiry, *expiry)
+	}
+}
+
 // GetNextExpiry returns when to call NextBatch even without new inputs, or clock.Never.
 func (s *Sequencer) GetNextExpiry() clock.Instant { return s.nextExpiry }
 

@@ -2,31 +2,38 @@ package sequencer
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
-	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
-// MayFollowHold reports whether a result can be late because its append was held. Its delay then says nothing about the queue.
-func MayFollowHold(receipt event.Receipt, err error) bool {
-	if err == nil {
-		return receipt.Duplicate
+// markHeld defers an attempt: it leaves its block and its sender's credit, and moves from
+// Limits.MaxPendingBytes to Limits.MaxHeldBytes until unlinkAttempt.
+func (s *Sequencer) markHeld(current *attempt) {
+	if current.isHeld {
+		return
 	}
-	isQueueExpiry := errors.Is(err, errExpiredUnordered)
-	return errors.Is(err, problem.PredecessorMissing) || errors.Is(err, problem.RequestIDConflict) || errors.Is(err, problem.Overloaded) && !isQueueExpiry
+	current.isHeld = true
+	s.heldBytes += current.byteCount
+	s.heldCount++
+	current.detachRequest()
+	if current.Cost > 0 {
+		s.replies = append(s.replies, Reply{Address: current.Address, IsDeferred: true})
+		current.Cost = 0
+	}
 }
 
-// markHeld moves an attempt from Limits.MaxPendingBytes to Limits.MaxHeldBytes, until unlinkAttempt.
-func (s *Sequencer) markHeld(current *attempt) {
-	if !current.isHeld {
-		current.isHeld = true
-		current.Append.Detach()
-		s.heldBytes += current.byteCount
-		s.heldCount++
+// detachRequest ends every reference of the attempt to the memory of its block.
+func (a *attempt) detachRequest() {
+	if a.isDetached {
+		return
+	}
+	a.Request, a.isDetached = new(*a.Request), true
+	a.Append.Detach()
+	a.state.requestID = a.Append.RequestID
+	if a.predecessor != nil {
+		a.predecessor.requestID = a.Append.After
 	}
 }
 

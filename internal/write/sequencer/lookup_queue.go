@@ -1,5 +1,7 @@
 package sequencer
 
+import "strings"
+
 // lookupQueue holds the unresolved request IDs that the driver has not taken yet. Chains are
 // served round-robin, so a resent backlog delays only its own lookups. The appends without a
 // chain have many senders, and together get every second lookup.
@@ -18,7 +20,8 @@ func (q *lookupQueue) addIfUnresolved(state *idState, chainID uint64) {
 	if state.status != statusUnresolved || state.isLookupPending {
 		return
 	}
-	state.isLookupPending = true
+	// A lookup may outlast the block that the request ID aliases.
+	state.isLookupPending, state.requestID = true, strings.Clone(state.requestID)
 	state.referenceCount++
 	q.queuedCount++
 	if chainID == 0 {

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
-	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 // Errors that overload or a failover produces in bulk are allocated once.
@@ -28,61 +29,98 @@ var (
 	errChainMayStillCommit = problem.Errorf(problem.OutcomeUnknown, "the earlier appends of the same producer or upload have not committed yet; retry with the same request ID")
 )
 
-type reply struct {
-	callback service.AppendCallback
-	receipt  event.Receipt
-	err      error
+// Receiver takes the replies to requests.
+type Receiver interface {
+	// ReceiveReplies must retain neither argument.
+	ReceiveReplies(now clock.Instant, replies Replies, buffers *DeliveryBuffers)
+	// FlushReplies follows the last ReceiveReplies of a delivery.
+	FlushReplies()
+}
+
+// Address is what the replies to a request need of it.
+type Address struct {
+	Receiver Receiver
+	ID       block.ID
+	// Cost is the credit that the request uses. Only its first reply has it.
+	Cost        int
+	Fingerprint block.Fingerprint
+}
+
+// Reply is a request's only result, unless it IsDeferred. That may precede the result once.
+type Reply struct {
+	Address
+	Receipt    event.Receipt
+	Err        error
+	IsDeferred bool
 }
 
 // Replies holds the answers to requests, in the order of the decisions.
-type Replies []reply
+type Replies []Reply
 
-// Deliver calls the callbacks. Any goroutine may call it, once.
-func (r Replies) Deliver() {
-	for _, current := range r {
-		current.callback(current.receipt, current.err)
+// RefuseRequests returns the replies to requests that no Sequencer has taken.
+func RefuseRequests(requests []Request, refusal error) Replies {
+	replies := make(Replies, len(requests))
+	for i := range requests {
+		replies[i] = Reply{Address: requests[i].Address, Err: refusal}
+	}
+	return replies
+}
+
+// Deliver passes consecutive replies to their Receiver in one call. Any goroutine may call it, once.
+func (r Replies) Deliver(now clock.Instant) {
+	var buffers DeliveryBuffers
+	for start, end := 0, 1; start < len(r); end++ {
+		if end == len(r) || r[end].Receiver != r[start].Receiver {
+			r[start].Receiver.ReceiveReplies(now, r[start:end], &buffers)
+			start = end
+		}
+	}
+	for i := range r {
+		if i == 0 || r[i].Receiver != r[i-1].Receiver {
+			r[i].Receiver.FlushReplies()
+		}
 	}
 }
 
 // SplitUnconfirmed separates the refusals which state that Append.After is not in the log. A deposed leader lacks
 // the appends of later terms, so those hold only if it confirms its leadership afterwards. It modifies r.
 func (r Replies) SplitUnconfirmed() (final, unconfirmed Replies) {
-	for _, current := range r {
-		if current.needsConfirmation() {
-			unconfirmed = append(unconfirmed, current)
+	for i := range r {
+		if r[i].Err != nil && r[i].needsConfirmation() {
+			unconfirmed = append(unconfirmed, r[i])
 		}
 	}
 	if len(unconfirmed) == 0 {
 		return r, nil
 	}
-	return slices.DeleteFunc(r, reply.needsConfirmation), unconfirmed
+	return slices.DeleteFunc(r, Reply.needsConfirmation), unconfirmed
 }
 
 // needsConfirmation is false for the uses of problem.PredecessorMissing that every sender retries.
-func (r reply) needsConfirmation() bool {
-	return r.err != nil && errors.Is(r.err, problem.PredecessorMissing) && !errors.Is(r.err, errChainIncomplete) && !errors.Is(r.err, errOverlapsUncommitted)
+func (r Reply) needsConfirmation() bool {
+	return errors.Is(r.Err, problem.PredecessorMissing) && !errors.Is(r.Err, errChainIncomplete) && !errors.Is(r.Err, errOverlapsUncommitted)
 }
 
 // ReplaceErrors makes err the answer to each request of r.
 func (r Replies) ReplaceErrors(err error) {
 	for i := range r {
-		r[i].err = err
+		r[i].Err = err
 	}
 }
 
-// TakeReplies returns the answers since the last call. No method of Sequencer calls a callback.
+// TakeReplies returns the answers since the last call. No method of Sequencer calls a Receiver.
 func (s *Sequencer) TakeReplies() (replies Replies) {
 	replies, s.replies = s.replies, nil
 	return replies
 }
 
-func (s *Sequencer) addError(callback service.AppendCallback, err error) {
-	s.replies = append(s.replies, reply{callback: callback, err: err})
+func (s *Sequencer) addError(request *Request, err error) {
+	s.replies = append(s.replies, Reply{Address: request.Address, Err: err})
 }
 
-func (s *Sequencer) addReceipt(callback service.AppendCallback, original dedup.Original, isDuplicate bool) {
+func (s *Sequencer) addReceipt(request *Request, original dedup.Original, isDuplicate bool) {
 	receipt := event.Receipt{Offset: original.Offset, Count: original.EventCount, Duplicate: isDuplicate}
-	s.replies = append(s.replies, reply{callback: callback, receipt: receipt})
+	s.replies = append(s.replies, Reply{Address: request.Address, Receipt: receipt})
 }
 
 func hasSameContent(request *Request, original dedup.Original) bool {
@@ -92,16 +130,16 @@ func hasSameContent(request *Request, original dedup.Original) bool {
 // addDuplicateReply answers a request whose ID another copy has committed.
 func (s *Sequencer) addDuplicateReply(request *Request, original dedup.Original) {
 	if hasSameContent(request, original) {
-		s.addReceipt(request.Callback, original, true)
+		s.addReceipt(request, original, true)
 		return
 	}
-	s.addError(request.Callback, problem.Errorf(problem.RequestIDConflict,
+	s.addError(request, problem.Errorf(problem.RequestIDConflict,
 		"request ID %q is stored at offset %d with different events; a retry must repeat the events exactly, and each other append needs its own request ID", request.Append.RequestID, original.Offset))
 }
 
 func (s *Sequencer) acknowledgeAttempt(current *attempt) {
 	if current.isOriginal {
-		s.addReceipt(current.Callback, current.state.original, false)
+		s.addReceipt(current.Request, current.state.original, false)
 	} else {
 		s.addDuplicateReply(current.Request, current.state.original)
 	}
@@ -118,7 +156,7 @@ func (s *Sequencer) refuseAttempt(current *attempt, refusal error) {
 		return
 	}
 	if current.isSettledDuplicate() {
-		s.addError(current.Callback, errChainMayStillCommit)
+		s.addError(current.Request, errChainMayStillCommit)
 		s.removeAttempt(current)
 		return
 	}
@@ -137,10 +175,10 @@ func (a *attempt) isSettledDuplicate() bool {
 // would be told "never stored" about an append that then commits.
 func (s *Sequencer) refuseRequest(request *Request, state *idState, refusal error) {
 	if state.status == statusOrdered || state.attemptCount > 0 {
-		s.addError(request.Callback, errMayStillCommit)
+		s.addError(request, errMayStillCommit)
 		return
 	}
-	s.addError(request.Callback, refusal)
+	s.addError(request, refusal)
 	s.RefuseSuccessors(request.ChainPosition)
 }
 

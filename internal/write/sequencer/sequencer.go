@@ -8,10 +8,10 @@ package sequencer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
@@ -25,8 +25,7 @@ type Request struct {
 	Deadline      clock.Instant
 	// AbsentBefore is the result of dedup.Index.Probe for the request ID, of any age, or 0.
 	AbsentBefore event.Offset
-	// Callback is called exactly once, by Replies.Deliver.
-	Callback service.AppendCallback
+	Address
 }
 
 // Sequencer orders the appends of one term. It is not safe for concurrent use.
@@ -67,9 +66,13 @@ type Sequencer struct {
 	heldBytes, heldCount int
 	// nextExpiry is not later than any pending attempt's expiry.
 	nextExpiry clock.Instant
+	// commitDuration is the time from the building of the last committed batch of appends to its commit.
+	commitDuration time.Duration
 
 	replies      Replies
 	batchAppends []event.Append
+	// admitted holds the unanswered attempts of the running Submit.
+	admitted []*attempt
 }
 
 // New returns the sequencer of the leader of log position.Term. log position must be committed and end the log.
@@ -85,46 +88,57 @@ func New(limits Limits, logPosition event.LogPosition) *Sequencer {
 	}
 }
 
-// Submit takes copies of appends. It retains and modifies the requests.
-func (s *Sequencer) Submit(now clock.Instant, requests ...*Request) {
+// Submit takes the requests of one block, which may share their memory. It retains and modifies them.
+func (s *Sequencer) Submit(now clock.Instant, requests []Request) {
 	var hashes [32]uint64
-	hasProbe := false
+	hasProbe, pendingBytes, blockBytes := false, s.pending.byteCount, 0
 	for chunk := range slices.Chunk(requests, len(hashes)) {
 		for i := range chunk {
 			hashes[i] = s.ids.states.hashRequestID(chunk[i].Append.RequestID)
 			if offset := chunk[i].AbsentBefore; offset > 0 && (!hasProbe || offset < s.probeOffset) {
 				s.probeOffset, hasProbe = offset, true
 			}
+			blockBytes += GetQueuedBytes(&chunk[i].Append)
 		}
 		for i := range chunk {
 			s.ids.prefetchBuckets(hashes[i])
 		}
 		for i := range chunk {
-			s.submitRequest(now, chunk[i], hashes[i])
+			s.submitRequest(now, &chunk[i], hashes[i])
 		}
 	}
+	// No limit counts the requests that were answered at once, so a few others must not keep them in memory.
+	if 2*(s.pending.byteCount-pendingBytes) < blockBytes {
+		for _, admitted := range s.admitted {
+			admitted.detachRequest()
+		}
+	}
+	s.admitted = s.admitted[:0]
 }
 
 func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint64) {
 	state := s.ids.acquire(request.Append.RequestID, hash, request.AbsentBefore)
-	defer s.ids.release(state)
-	switch {
+	switch orderDeadline := s.getOrderDeadline(now, request); {
 	case s.hasSteppedDown:
-		s.addError(request.Callback, ErrNotLeader)
+		s.addError(request, ErrNotLeader)
 	case state.status == statusCommitted && request.ChainPosition.IsZero():
 		s.addDuplicateReply(request, state.original)
-	case s.getOrderDeadline(now, request) <= now:
+	case orderDeadline <= now:
 		s.refuseRequest(request, state, errExpiredUnordered)
 	case s.pending.byteCount-s.heldBytes+s.lookups.getByteCount() >= s.limits.MaxPendingBytes:
 		// The append's own size is not counted, or small appends would starve large ones.
 		s.refuseRequest(request, state, ErrQueueFull)
 	default:
-		s.routeAttempt(s.admitRequest(now, request, state))
+		admitted := s.admitRequest(now, request, state, orderDeadline)
+		s.routeAttempt(admitted)
+		if admitted.list != nil {
+			s.admitted = append(s.admitted, admitted)
+		}
 	}
+	s.ids.release(state)
 }
 
-func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idState) *attempt {
-	orderDeadline := s.getOrderDeadline(now, request)
+func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idState, orderDeadline clock.Instant) *attempt {
 	admitted := s.pending.add(request, orderDeadline)
 	admitted.arrivalTime, s.nextExpiry = now, min(s.nextExpiry, orderDeadline)
 	admitted.state = state
@@ -189,8 +203,11 @@ func (s *Sequencer) IsWaitingForIndex() bool {
 }
 
 // Commit acknowledges the appends of all batches through log position.
-func (s *Sequencer) Commit(logPosition event.LogPosition) {
+func (s *Sequencer) Commit(now clock.Instant, logPosition event.LogPosition) {
 	for ; s.commitIndex < logPosition.Index && !s.hasSteppedDown; s.commitIndex++ {
+		if age := s.window.getOldestAge(now); age > 0 {
+			s.commitDuration = age
+		}
 		states := s.window.removeOldest()
 		s.replies = slices.Grow(s.replies, len(states))
 		for _, state := range states {
@@ -222,9 +239,9 @@ func (s *Sequencer) StepDown(rejectedCount int) {
 	s.hasSteppedDown, s.nextExpiry = true, clock.Never
 	for _, current := range s.pending.selectAttempts(func(*attempt) bool { return true }) {
 		if current.state.status == statusOrdered || current.isSettledDuplicate() {
-			s.addError(current.Callback, errLeadershipLost)
+			s.addError(current.Request, errLeadershipLost)
 		} else {
-			s.addError(current.Callback, ErrNotLeader)
+			s.addError(current.Request, ErrNotLeader)
 		}
 		s.removeAttempt(current)
 	}

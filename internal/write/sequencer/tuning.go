@@ -4,7 +4,7 @@ import "time"
 
 // Memory.
 const (
-	// attemptOverheadBytes approximates an attempt, its idState and its callback.
+	// attemptOverheadBytes approximates an attempt, its idState and its reply.
 	attemptOverheadBytes = 384
 	// maxQueuedControlBytes bounds the memory of waiting state writes.
 	maxQueuedControlBytes = 4 << 20

@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 // Announce reports that the result of GetLeadership, the cluster ID or the assignments may have changed.
@@ -181,5 +182,8 @@ func (s *Server) sendLatest(conn *transport.Conn) {
 		queueMessage(conn, kindClock, encodeInstant, clock.Now())
 	}
 	queueMessage(conn, kindAnnouncement, encodeAnnouncement, latest)
+	if conn.Version() >= wire.Version4 && latest.HasQuorum && latest.Leader == s.config.Identity.Name {
+		blockSender{conn}.QueueReply(&block.Reply{Credit: s.blocks.Grantor.GetCredit()})
+	}
 	conn.FlushAsync()
 }

@@ -6,13 +6,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/write/block"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
 
@@ -26,7 +25,7 @@ import (
 //	                ping          (empty; answered by an announcement)
 //	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
 //	                block         see block.Encoder (from wire version 4, which has no other request with an append)
-//	                request       attempt u64 | copy u32 | timeout ns uvarint | route u8 | optional send time u64 | operation u8 | argument
+//	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit log position |
 //	                              busy bool | leader silent bool | commit stalled bool |
 //	                              feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool |
@@ -36,14 +35,11 @@ import (
 //	                log position reply     the voter's log position at the requested index
 //	                log position unreadable the requested log position, whose batch the voter cannot read (from wire version 3)
 //	                block reply   see block.Reply.Encode (from wire version 4)
-//	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
-//	                              receipt, commit log position, problem or document bytes
-//	                marked reply  (the same, from a congested leader; see admission.Marker)
+//	                reply         attempt u64 | copy u32 | outcome u8 | receipt, commit log position, problem or document bytes
 //
-// The argument is an origin, an append and an optional chain.Position for forward.KindAppend, request ID bytes
-// for forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.
-// forward.KindFindRequestAt has request ID bytes and an offset uvarint.
-// An origin is gateway bytes, and then attempt u64 unless those are empty.
+// The argument is request ID bytes for forward.KindFindRequest, call bytes for forward.KindState, and empty for
+// forward.KindConfirmCommit. forward.KindFindRequestAt has request ID bytes and an offset uvarint.
+// version3.go has the requests and replies with appends, and the marked reply, which only wire version 3 has.
 const (
 	kindPing transport.Kind = iota + 1
 	kindRequest
@@ -64,25 +60,12 @@ const (
 	kindBlockReply
 )
 
-// The values of a request's route field.
-const (
-	routeDirect = iota
-	routeIndirect
-	// routeDirectWithSendTime is sent only after a clock frame.
-	routeDirectWithSendTime
-)
-
-// operationHasWriter is a flag on forward.KindAppend. Writer bytes then precede the argument.
-const operationHasWriter = 1 << 7
-
 // The values of a reply's outcome field.
 const (
 	outcomeReceipt = iota
 	outcomeCommit
 	outcomeProblem
 	outcomeDocument
-	// outcomeHasTag is a flag on the other values.
-	outcomeHasTag = 1 << 7
 )
 
 type announcement struct {
@@ -163,42 +146,23 @@ func decodeTransmissionID(decoder *wire.Decoder) forward.TransmissionID {
 	return forward.TransmissionID{Attempt: decoder.ReadUint64(), Number: decoder.ReadUint32()}
 }
 
-func encodeOrigin(encoder *wire.Encoder, origin forward.Origin) {
-	if encoder.PutString(origin.Gateway); origin.Gateway != "" {
-		encoder.PutUint64(origin.Attempt)
-	}
+func encodeRequestHeader(encoder *wire.Encoder, request *forward.Request) {
+	encodeTransmissionID(encoder, request.ID)
+	encoder.PutUvarint(uint64(request.Timeout))
+	encoder.PutBool(request.IsIndirect)
+	encoder.PutUint8(uint8(request.Kind))
 }
 
-func decodeOrigin(decoder *wire.Decoder) (origin forward.Origin) {
-	if origin.Gateway = decoder.ReadString(); origin.Gateway != "" {
-		origin.Attempt = decoder.ReadUint64()
-	}
-	return origin
+func decodeRequestHeader(decoder *wire.Decoder) (request forward.Request) {
+	request.ID = decodeTransmissionID(decoder)
+	request.Timeout = time.Duration(min(decoder.ReadUvarint(), uint64(block.MaxTimeout)))
+	request.IsIndirect, request.Kind = decoder.ReadBool(), forward.Kind(decoder.ReadUint8())
+	return request
 }
 
 func encodeRequest(encoder *wire.Encoder, request forward.Request) {
-	encodeTransmissionID(encoder, request.ID)
-	encoder.PutUvarint(uint64(request.Timeout))
-	switch {
-	case request.IsIndirect:
-		encoder.PutUint8(routeIndirect)
-	case request.SendTime == 0:
-		encoder.PutUint8(routeDirect)
-	default:
-		encoder.PutUint8(routeDirectWithSendTime)
-		encodeInstant(encoder, request.SendTime)
-	}
-	if writer := request.Append.Writer; writer == "" {
-		encoder.PutUint8(uint8(request.Kind))
-	} else {
-		encoder.PutUint8(uint8(request.Kind) | operationHasWriter)
-		encoder.PutString(writer)
-	}
+	encodeRequestHeader(encoder, &request)
 	switch request.Kind {
-	case forward.KindAppend:
-		encodeOrigin(encoder, request.Origin)
-		request.Append.Encode(encoder)
-		request.ChainPosition.Encode(encoder)
 	case forward.KindFindRequest:
 		encoder.PutString(request.Append.RequestID)
 	case forward.KindFindRequestAt:
@@ -206,32 +170,14 @@ func encodeRequest(encoder *wire.Encoder, request forward.Request) {
 		encoder.PutUvarint(uint64(request.ExpectedOffset))
 	case forward.KindState:
 		encoder.PutBytes(request.Append.Payload)
+	default:
 	}
 }
 
-func decodeRequest(payload []byte) (request forward.Request, err error) {
+func decodeRequest(payload []byte) (forward.Request, error) {
 	decoder := wire.NewDecoder(payload)
-	request.ID = decodeTransmissionID(decoder)
-	request.Timeout = time.Duration(min(decoder.ReadUvarint(), uint64(maxTimeout)))
-	switch route := decoder.ReadUint8(); route {
-	case routeDirect:
-	case routeIndirect:
-		request.IsIndirect = true
-	case routeDirectWithSendTime:
-		if request.SendTime = clock.Instant(decoder.ReadUint64()); request.SendTime == 0 {
-			decoder.Failf("the send time is 0, expected it to be omitted")
-		}
-	default:
-		decoder.Failf("unknown route %d", route)
-	}
-	operation, writer := decodeOperation(decoder)
-	switch request.Kind = operation; request.Kind {
-	case forward.KindAppend:
-		request.Origin = decodeOrigin(decoder)
-		if request.Append, err = event.DecodeAppend(decoder); err != nil {
-			return request, err
-		}
-		request.Append.Writer, request.ChainPosition = writer, chain.DecodePosition(decoder)
+	request := decodeRequestHeader(decoder)
+	switch request.Kind {
 	case forward.KindFindRequest:
 		request.Append.RequestID = decoder.ReadString()
 	case forward.KindFindRequestAt:
@@ -245,48 +191,20 @@ func decodeRequest(payload []byte) (request forward.Request, err error) {
 	return request, decoder.Finish()
 }
 
-// decodeOperation returns a writer that aliases the frame, like the payload, which saves the leader an allocation.
-func decodeOperation(decoder *wire.Decoder) (operation forward.Kind, writer string) {
-	encoded := decoder.ReadUint8()
-	if encoded != uint8(forward.KindAppend)|operationHasWriter {
-		return forward.Kind(encoded), ""
-	}
-	if writer = decoder.ReadAliasedString(); writer == "" || len(writer) > event.MaxWriterBytes {
-		decoder.Failf("the writer has %d bytes, expected 1 to %d", len(writer), event.MaxWriterBytes)
-	}
-	return forward.KindAppend, writer
-}
-
-func encodeOutcomeHeader(encoder *wire.Encoder, outcome uint8, tag forward.Tag) {
-	if tag == (forward.Tag{}) {
-		encoder.PutUint8(outcome)
-		return
-	}
-	encoder.PutUint8(outcome | outcomeHasTag)
-	encoder.PutRaw(tag[:])
-}
-
-func decodeOutcomeHeader(decoder *wire.Decoder) (outcome uint8, tag forward.Tag) {
-	if outcome = decoder.ReadUint8(); outcome&outcomeHasTag != 0 {
-		copy(tag[:], decoder.ReadRaw(len(tag)))
-	}
-	return outcome &^ outcomeHasTag, tag
-}
-
 func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
 	encodeTransmissionID(encoder, reply.ID)
 	switch {
 	case reply.Problem != nil:
-		encodeOutcomeHeader(encoder, outcomeProblem, reply.Tag)
+		encoder.PutUint8(outcomeProblem)
 		reply.Problem.Encode(encoder)
 	case reply.Document != "":
-		encodeOutcomeHeader(encoder, outcomeDocument, reply.Tag)
+		encoder.PutUint8(outcomeDocument)
 		encoder.PutString(reply.Document)
 	case reply.Commit != event.LogPosition{}:
-		encodeOutcomeHeader(encoder, outcomeCommit, reply.Tag)
+		encoder.PutUint8(outcomeCommit)
 		reply.Commit.Encode(encoder)
 	default:
-		encodeOutcomeHeader(encoder, outcomeReceipt, reply.Tag)
+		encoder.PutUint8(outcomeReceipt)
 		reply.Receipt.Encode(encoder)
 	}
 }
@@ -294,8 +212,7 @@ func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
 func decodeReply(payload []byte) (forward.Reply, error) {
 	decoder := wire.NewDecoder(payload)
 	reply := forward.Reply{ID: decodeTransmissionID(decoder)}
-	var outcome uint8
-	switch outcome, reply.Tag = decodeOutcomeHeader(decoder); outcome {
+	switch outcome := decoder.ReadUint8(); outcome {
 	case outcomeReceipt:
 		reply.Receipt = event.DecodeReceipt(decoder)
 	case outcomeCommit:

@@ -45,7 +45,7 @@ func (s *Server) forgetRoundTrips() {
 // sendProbes queues the probes that are due. The caller holds the mutex, and then announces to group, which flushes its probes.
 func (s *Server) sendProbes(group int) {
 	now := clock.Now()
-	if s.marker.HasBacklog() {
+	if s.blocks.Grantor.HasBacklog() {
 		s.slowGateways.ObserveOverload(now)
 	}
 	for conn, gateway := range s.probedGateways {

@@ -11,15 +11,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/detect/slowgateway"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/state/logstate"
-	"github.com/quorlog/quorlog/internal/write/admission"
+	"github.com/quorlog/quorlog/internal/write/block"
 	"github.com/quorlog/quorlog/internal/write/forward"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
@@ -27,7 +26,8 @@ import (
 // Leader executes operations on a voter. Each method fails with problem.NotLeader while the
 // voter does not lead. problem.RequestIDConflict must refer to a committed append.
 type Leader interface {
-	chain.Appender
+	// SubmitBlock gives each request its replies. It never blocks.
+	SubmitBlock(requests []sequencer.Request)
 	service.RequestFinder
 	service.CommitConfirmer
 	// CallState is logstate.Caller.
@@ -60,8 +60,7 @@ type Server struct {
 	config            ServerConfig
 	leadershipChanged notify.Signal
 	receiptKeys       receiptKeyTable
-	replies           replyFlusher
-	marker            admission.Marker
+	blocks            sequencer.BlockReader
 	// These count what has arrived from other hosts since the last interval of load.
 	remoteReadCount, remoteFrameCount atomic.Int64
 	loadSurged                        notify.Signal
@@ -87,16 +86,19 @@ type Server struct {
 
 // NewServer returns a Server. It announces changes only while Run is running.
 func NewServer(config ServerConfig) *Server {
-	return &Server{
+	s := &Server{
 		config: config, leadershipChanged: notify.NewSignal(), loadSurged: notify.NewSignal(),
 		groups: map[*transport.Conn]int{}, urgentUntil: map[*transport.Conn]time.Time{},
 		probedGateways: map[*transport.Conn]*slowgateway.Gateway{},
 	}
+	s.blocks.FindAuthenticator = s.receiptKeys.findAuthenticator
+	config.Client.setLocalServer(s)
+	return s
 }
 
-// ObserveCommitDuration calls admission.Marker.ObserveCommitDuration.
+// ObserveCommitDuration calls admission.Grantor.ObserveCommitDuration.
 func (s *Server) ObserveCommitDuration(duration time.Duration) {
-	s.marker.ObserveCommitDuration(duration)
+	s.blocks.Grantor.ObserveCommitDuration(duration)
 }
 
 // ServeConn is the transport.Handler of transport.ChannelUplink.
@@ -105,18 +107,24 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 	queries.SetLimit(maxConcurrentQueries)
 	s.addConnection(conn)
 	s.sendAnnouncement(conn)
-	for isRemote, frameCount := s.isMetered(conn), int64(0); ; {
+	for isRemote, requestCount := s.isMetered(conn), 0; ; {
 		frame, err := conn.Receive()
 		if err != nil {
 			break
 		}
-		if frameCount++; isRemote && !conn.HasBufferedFrame() {
-			s.countRemoteRead(frameCount)
-			frameCount = 0
+		frameRequestCount := 1
+		if frame.Kind == kindBlock {
+			frameRequestCount, err = s.handleBlock(conn, frame.Payload)
+		} else {
+			err = s.handleFrame(conn, frame, &queries)
 		}
-		if err := s.handleFrame(conn, frame, &queries); err != nil {
+		if err != nil {
 			s.config.Logger.Warn("closing an uplink connection after an invalid frame", "member", conn.Peer().Name, "error", err)
 			break
+		}
+		if requestCount += frameRequestCount; isRemote && !conn.HasBufferedFrame() {
+			s.countRemoteRead(int64(requestCount))
+			requestCount = 0
 		}
 	}
 	s.removeConnection(conn)
@@ -152,7 +160,30 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 	return nil
 }
 
+func (s *Server) handleBlock(conn *transport.Conn, payload []byte) (appendCount int, err error) {
+	err = decodeBlockFrame(payload, func(received *block.Block) {
+		appendCount = len(received.Entries)
+		s.SubmitLocalBlock(received, blockSender{conn})
+	})
+	return appendCount, err
+}
+
+// SubmitLocalBlock takes a valid block, from this process or from a connection. It hashes the
+// appends on the caller's goroutine, retains no Entry, and may call sender before it returns.
+func (s *Server) SubmitLocalBlock(received *block.Block, sender block.Sender) {
+	if received.IsIndirect {
+		s.config.Client.submitPeerBlock(received, sender)
+		return
+	}
+	s.config.Leader.SubmitBlock(s.blocks.ReadBlock(clock.Now(), received, sender))
+}
+
 func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *errgroup.Group) error {
+	if conn.Version() < wire.Version4 {
+		if isAppend, err := s.handleVersion3Append(conn, payload); isAppend {
+			return err
+		}
+	}
 	request, err := decodeRequest(payload)
 	if err != nil {
 		return err
@@ -164,29 +195,9 @@ func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *er
 			return nil
 		}
 	}
-	switch {
-	case request.IsIndirect:
+	if request.IsIndirect {
 		s.forwardRequest(conn, request)
-	case request.Kind == forward.KindAppend:
-		arrivalTime := time.Now()
-		arrivedAt := clock.FromTime(arrivalTime)
-		tagger := s.receiptKeys.prepareTagger(&request.Operation)
-		s.marker.ObserveArrival()
-		deadline := arrivalTime.Add(request.GetDeadline(arrivedAt).Sub(arrivedAt))
-		request.Append.Timeout = request.Timeout
-		s.config.Leader.AppendInChain(request.Append, request.ChainPosition, deadline, func(receipt event.Receipt, err error) {
-			outcome := tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
-			if err != nil {
-				conn.CopyNextFrames()
-			}
-			now, queuedAt := clock.Now(), arrivedAt
-			if sequencer.MayFollowHold(receipt, err) {
-				queuedAt = now
-			}
-			queueMessage(conn, s.selectReplyKind(now, queuedAt, outcome.IsNewlyStored()), encodeReply, forward.Reply{ID: id, Outcome: outcome})
-			s.replies.requestFlush(conn)
-		})
-	default:
+	} else {
 		s.startQuery(conn, request, queries)
 	}
 	return nil
@@ -225,14 +236,6 @@ func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queri
 		detail := fmt.Sprintf("the leader already runs %d queries for this member; retry later", maxConcurrentQueries)
 		sendReply(conn, request.ID, forward.Outcome{Problem: &problem.Error{Code: problem.Overloaded, Detail: detail}})
 	}
-}
-
-// selectReplyKind must be called once for each append.
-func (s *Server) selectReplyKind(now, arrivedAt clock.Instant, isNewlyStored bool) transport.Kind {
-	if s.marker.ObserveReply(now, now.Sub(arrivedAt), isNewlyStored) {
-		return kindMarkedReply
-	}
-	return kindReply
 }
 
 func sendReply(conn *transport.Conn, id forward.TransmissionID, outcome forward.Outcome) {

@@ -60,8 +60,6 @@ const (
 	// burstInterval separates a lone request, which is written on the caller's goroutine, from a
 	// burst, whose requests share the writes of a background goroutine.
 	burstInterval = 100 * time.Microsecond
-	// maxTimeout caps a request's timeout, which keeps deadline arithmetic from overflowing.
-	maxTimeout = 24 * time.Hour
 	// voterClockWindow is how long a voter's fastest statement of its clock counts at least. Clocks drift by milliseconds in that time.
 	voterClockWindow = 10 * time.Second
 	// maxPacedBytes fills the largest packet, so waiting for more requests would save none.

@@ -21,7 +21,7 @@ type SequencingDriver interface {
 	// StartLookup fills in the result of lookup, and later adds it to Inputs.Lookups. Before that, it
 	// may add a copy with IsDeferred, and then one with HasUnreadableHit.
 	StartLookup(lookup Lookup) error
-	// StartDelivery calls the callbacks of replies.
+	// StartDelivery calls replies.Deliver.
 	StartDelivery(replies sequencer.Replies)
 	// BuildControlBatch calls current.NextControlBatch with the queued control records.
 	BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.UnencodedBatch
@@ -48,7 +48,8 @@ type Lookup struct {
 type Inputs struct {
 	Controls []Control
 	Lookups  []Lookup
-	Requests []*sequencer.Request
+	// Blocks holds the requests of each block.
+	Blocks [][]sequencer.Request
 	// RefusedPositions belong to the appends for which the driver had no capacity.
 	RefusedPositions []chain.Position
 }
@@ -56,8 +57,8 @@ type Inputs struct {
 // Reset empties the inputs, and keeps the capacity of the slices that every step uses.
 func (i *Inputs) Reset() {
 	clear(i.Lookups)
-	clear(i.Requests)
-	*i = Inputs{Controls: i.Controls[:0], Lookups: i.Lookups[:0], Requests: i.Requests[:0]}
+	clear(i.Blocks)
+	*i = Inputs{Controls: i.Controls[:0], Lookups: i.Lookups[:0], Blocks: i.Blocks[:0]}
 }
 
 // Sequencing runs one sequencer for each term in which the voter serves as the leader.
@@ -86,14 +87,14 @@ func (s *Sequencing) GetSequencer() *sequencer.Sequencer { return s.current }
 // ApplyInputs answers what it can at once. The driver then calls ProposeBatch until that returns false.
 func (s *Sequencing) ApplyInputs(now clock.Instant, inputs *Inputs) {
 	for _, control := range inputs.Controls {
-		s.applyControl(control)
+		s.applyControl(now, control)
 	}
 	if s.current != nil && s.driver.HasRejection() {
-		s.endTerm()
+		s.endTerm(now)
 	}
 	if s.current == nil {
-		for i := range inputs.Requests {
-			inputs.Requests[i].Callback(event.Receipt{}, sequencer.ErrNotLeader)
+		for _, requests := range inputs.Blocks {
+			sequencer.RefuseRequests(requests, sequencer.ErrNotLeader).Deliver(now)
 		}
 		return
 	}
@@ -109,27 +110,29 @@ func (s *Sequencing) ApplyInputs(now clock.Instant, inputs *Inputs) {
 		}
 	}
 	s.startDelivery()
-	s.current.Submit(now, inputs.Requests...)
+	for _, requests := range inputs.Blocks {
+		s.current.Submit(now, requests)
+	}
 	for _, position := range inputs.RefusedPositions {
 		s.current.RefuseSuccessors(position)
 	}
 }
 
-func (s *Sequencing) applyControl(control Control) {
+func (s *Sequencing) applyControl(now clock.Instant, control Control) {
 	switch control.Kind {
 	case ControlLead:
-		s.endTerm()
+		s.endTerm(now)
 		s.current, s.logTime = sequencer.New(s.limits, control.LogPosition), control.LogPosition.Timestamp
 		s.current.GetIndexedSequenceEnd, s.current.RecordCommitted = s.GetIndexedSequenceEnd, s.RecordCommitted
 		s.driver.StartTerm(control.LogPosition)
 	case ControlCommit:
 		if s.current != nil {
-			s.current.Commit(control.LogPosition)
+			s.current.Commit(now, control.LogPosition)
 		}
 	case ControlAdmission:
 		s.admission = control.Admission
 	case ControlStepDown:
-		s.endTerm()
+		s.endTerm(now)
 	}
 	if s.current != nil {
 		s.current.SetAdmission(s.admission)
@@ -138,10 +141,10 @@ func (s *Sequencing) applyControl(control Control) {
 
 // endTerm delivers after the earlier deliveries, because whoever resends an append of a chain must
 // first have the acknowledgements of its predecessors.
-func (s *Sequencing) endTerm() {
+func (s *Sequencing) endTerm(now clock.Instant) {
 	if s.current != nil {
 		s.current.StepDown(s.driver.FinishTerm())
-		s.current.TakeReplies().Deliver()
+		s.current.TakeReplies().Deliver(now)
 		s.current = nil
 	}
 }

@@ -44,11 +44,11 @@ func (d *driver) run() {
 	defer d.expiryTimer.Stop()
 	defer d.confirmations.Wait()
 	for !d.isStopped {
-		d.arrived.Requests = d.inbox.requests.takeRequests(d.arrived.Requests, maxStepRequests)
-		hasBacklog := len(d.arrived.Requests) == maxStepRequests
+		var hasBacklog bool
+		d.arrived.Blocks, hasBacklog = d.inbox.blocks.takeBlocks(d.arrived.Blocks, maxStepRequests)
 		d.applyInputs()
 		// Admitted appends go before new requests. When this goroutine is the bottleneck, the
-		// inbox therefore fills, and the cost of refusals falls on the callers of Append.
+		// inbox therefore fills, and the cost of refusals falls on the callers of SubmitBlock.
 		for d.proposer != nil && d.proposeBatch() {
 			d.applyInputs()
 		}
@@ -57,7 +57,7 @@ func (d *driver) run() {
 		}
 	}
 	// Requests that were accepted before the stop still get their replies.
-	d.arrived.Requests = d.inbox.requests.takeLastRequests(d.arrived.Requests)
+	d.arrived.Blocks = d.inbox.blocks.takeLastBlocks(d.arrived.Blocks)
 	d.applyInputs()
 }
 
@@ -95,29 +95,30 @@ func (d *driver) SelectTimestamp(now clock.Instant, logTime event.Timestamp) eve
 	return d.config.SelectTimestamp(now, logTime)
 }
 
-// StartDelivery calls the callbacks on another goroutine, because they encode replies and may
+// StartDelivery calls the receivers on another goroutine, because they encode replies and may
 // write to sockets.
 func (d *driver) StartDelivery(replies sequencer.Replies) {
 	final, unconfirmed := replies.SplitUnconfirmed()
 	d.deliveries.Go(func() error {
-		d.config.GroupReplies(final.Deliver)
+		final.Deliver(clock.Now())
 		return nil
 	})
-	if term := d.term; len(unconfirmed) > 0 {
-		d.confirmations.Go(func() { d.deliverAfterConfirmation(unconfirmed, term) })
+	if len(unconfirmed) > 0 {
+		term, timeout := d.term, d.sequencing.GetSequencer().GetConfirmationTimeout()
+		d.confirmations.Go(func() { d.deliverAfterConfirmation(unconfirmed, term, timeout) })
 	}
 }
 
 // deliverAfterConfirmation delivers refusals unchanged if the voter still leads term, and otherwise with a temporary error.
-func (p *Pipeline) deliverAfterConfirmation(refusals sequencer.Replies, term event.Term) {
-	ctx, cancel := context.WithTimeout(context.Background(), refusalConfirmationTimeout)
+func (p *Pipeline) deliverAfterConfirmation(refusals sequencer.Replies, term event.Term, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if logPosition, err := p.config.ConfirmCommit(ctx); err != nil {
 		refusals.ReplaceErrors(err)
 	} else if logPosition.Term != term {
 		refusals.ReplaceErrors(sequencer.ErrNotLeader)
 	}
-	p.config.GroupReplies(refusals.Deliver)
+	refusals.Deliver(clock.Now())
 }
 
 func (d *driver) StartLookup(lookup node.Lookup) error {

@@ -11,45 +11,28 @@ import (
 )
 
 // inbox passes inputs to the driver. Its mutex is held only to append to a slice or to take the
-// inputs, so that the Raft mutex never waits for sequencing. An accepted request takes no mutex.
+// inputs, so that the Raft mutex never waits for sequencing. An accepted block takes no mutex.
 type inbox struct {
 	wakeup    notify.Signal
 	isTrimDue atomic.Bool
 	// isLeading is written under mutex, so a request that saw it never precedes the ControlLead.
 	isLeading atomic.Bool
-	requests  *requestQueue
+	blocks    *blockQueue
 
 	mutex sync.Mutex
-	// queued has no Requests.
+	// queued has no Blocks.
 	queued    node.Inputs
 	isStopped bool
 }
 
 func newInbox(maxRequestBytes int) *inbox {
-	return &inbox{wakeup: notify.NewSignal(), requests: newRequestQueue(maxRequestBytes)}
+	return &inbox{wakeup: notify.NewSignal(), blocks: newBlockQueue(maxRequestBytes)}
 }
 
-// checkAdmission returns the refusal of an append at position, or nil. It precedes the probe of the
-// index, so that a refusal is cheap.
-func (b *inbox) checkAdmission(position chain.Position) error {
-	switch {
-	case !b.isLeader() && position.IsZero():
-		// The driver answers an append of a chain, after the acknowledgements of the ended term.
-		return sequencer.ErrNotLeader
-	case !b.requests.isFull():
-		return nil
-	case !position.IsZero():
-		b.addRefusedPosition(position)
-	}
-	return sequencer.ErrQueueFull
-}
-
-func (b *inbox) addRequest(request *sequencer.Request) error {
-	if !b.requests.addRequest(&queuedRequest{request: *request}) {
-		return sequencer.ErrNotLeader
-	}
-	b.wakeup.Notify()
-	return nil
+// addBlock returns false after the Pipeline has stopped.
+func (b *inbox) addBlock(requests []sequencer.Request) (isAdded bool) {
+	defer b.wakeup.Notify()
+	return b.blocks.addBlock(requests)
 }
 
 func (b *inbox) addRefusedPosition(position chain.Position) {
@@ -86,8 +69,8 @@ func (b *inbox) addLookup(added node.Lookup) {
 	b.wakeup.Notify()
 }
 
-// swapInputs exchanges the queued inputs, except requests, with the empty ones in target. The driver takes
-// the requests first, so that it has every control that preceded them.
+// swapInputs exchanges the queued inputs, except blocks, with the empty ones in target. The driver takes
+// the blocks first, so that it has every control that preceded them.
 func (b *inbox) swapInputs(target *node.Inputs) (isStopped bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

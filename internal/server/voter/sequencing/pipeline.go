@@ -1,8 +1,8 @@
 // Package sequencing runs a voter's exactly-once path. On every voter it keeps the request ID index
 // current. On the leader it drives node.Sequencing:
 //
-//	Append (probes the index) -> inbox -> sequencing goroutine -> encoding goroutines -> Propose
-//	ApplyControl              -> inbox -> sequencing goroutine -> delivery goroutines -> callbacks
+//	SubmitBlock (probes the index) -> inbox -> sequencing goroutine -> encoding goroutines -> Propose
+//	ApplyControl                   -> inbox -> sequencing goroutine -> delivery goroutines -> receivers
 //
 // Lookups that need the disk or the log leave that path for a pool of workers.
 package sequencing
@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,8 +21,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
-	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/server/voter/node"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
@@ -76,9 +73,7 @@ type Config struct {
 	// EstimateLatestTime, unless nil, returns event.UnencodedBatch.LatestTime for the last result of SelectTimestamp.
 	// It applies from feature level 4, and must not block.
 	EstimateLatestTime func(timestamp event.Timestamp) event.Timestamp
-	// GroupReplies must call deliver, which calls the callbacks of appends that ended together.
-	GroupReplies func(deliver func())
-	Logger       *slog.Logger
+	Logger             *slog.Logger
 }
 
 func (c Config) getLimits() sequencer.Limits {
@@ -92,7 +87,7 @@ func (c Config) getLimits() sequencer.Limits {
 	return limits
 }
 
-// Pipeline implements service.Appender and service.RequestFinder for a voter.
+// Pipeline takes a voter's blocks, and implements service.RequestFinder.
 type Pipeline struct {
 	config  Config
 	index   *dedup.Index
@@ -157,51 +152,8 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	return nil
 }
 
-// Append implements service.Appender. It fails with problem.NotLeader when the voter does not
-// lead and has not ordered this copy.
-func (p *Pipeline) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
-	p.AppendInChain(request, chain.Position{}, deadline, callback)
-}
-
-// AppendInChain implements chain.Appender.
-func (p *Pipeline) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
-	err := p.inbox.checkAdmission(position)
-	if err == nil {
-		err = p.applyRefusal(position)
-	}
-	if err == nil {
-		err = p.applyFeatureLevel(&request, position)
-	}
-	if err != nil {
-		callback(event.Receipt{}, err)
-		return
-	}
-	err = p.inbox.addRequest(&sequencer.Request{
-		Append:        request,
-		ContentDigest: dedup.ComputeDigest(request.Payload),
-		ChainPosition: position,
-		Deadline:      clock.FromTime(deadline),
-		AbsentBefore:  p.index.Probe(request.RequestID),
-		Callback:      callback,
-	})
-	if err != nil {
-		callback(event.Receipt{}, err)
-	}
-}
-
-// ApplyBackpressure delays its caller while the sequencing goroutine is behind, so that a backlog of the voter's own clients
-// stays in their sockets. Reading it would take the CPUs from that goroutine and grow the heap, which halves the goodput.
-// Appends that wait for a commit are not in the inbox, and cause no delay.
-//
-// Other members have windows, and must not be delayed: a relay would get the rate of one gateway, and no mark would report the wait.
-func (p *Pipeline) ApplyBackpressure() {
-	if p.inbox.requests.byteCount.Load() >= backpressureBytes {
-		time.Sleep(backpressureDelay)
-	}
-}
-
 // ApplyControl takes the controls of node.Consensus in order. The batches through control.LogPosition are
-// already published to Log. It never blocks, and calls neither Propose nor a callback.
+// already published to Log. It never blocks, and calls neither Propose nor a receiver.
 func (p *Pipeline) ApplyControl(control node.Control) { p.inbox.addControl(control, false) }
 
 // IsIndexCurrent reports whether this voter could order appends without a long wait for its

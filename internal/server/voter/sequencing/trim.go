@@ -13,7 +13,7 @@ func (p *Pipeline) TrimQueues() {
 // capacity. The inbox's slices alternate with these, and are trimmed by a later call.
 func (d *driver) trimQueues() {
 	d.inbox.isTrimDue.Store(false)
-	d.arrived.Requests, d.arrived.Lookups = capacity.Trim(d.arrived.Requests), capacity.Trim(d.arrived.Lookups)
+	d.arrived.Blocks, d.arrived.Lookups = capacity.Trim(d.arrived.Blocks), capacity.Trim(d.arrived.Lookups)
 	if current := d.sequencing.GetSequencer(); current != nil {
 		current.TrimQueues()
 	}

@@ -6,10 +6,7 @@ import "time"
 const (
 	// maxRefusedPositions bounds node.Inputs.RefusedPositions. Beyond it, successors are refused at their deadlines.
 	maxRefusedPositions = 16 << 10
-	// The sequencing goroutine needs several times backpressureDelay for backpressureBytes of small appends.
-	backpressureBytes = 8 << 20
-	backpressureDelay = time.Millisecond
-	// maxDeliveryCount bounds the goroutines that call callbacks.
+	// maxDeliveryCount bounds the goroutines that deliver replies.
 	maxDeliveryCount = 64
 	// maxStepRequests is about one full batch. If a step took a whole backlog, nothing would be proposed
 	// or acknowledged meanwhile, and each append would leave the CPU's cache before it is ordered.
@@ -77,7 +74,3 @@ const (
 	// commit of large appends can exceed maxCurrentLagEvents, and must not cause a transfer.
 	maxTransientLagBatches = 256
 )
-
-// refusalConfirmationTimeout bounds the heartbeat round before a predecessor_missing. It equals the time
-// that the sequencer reserves for the commit of an append with a timeout of at least 1 s.
-const refusalConfirmationTimeout = 250 * time.Millisecond
