@@ -86,6 +86,11 @@ func (c *Client) inspectServer(ctx context.Context, address string, inspect func
 	} else if err := validateAddress(address); err != nil {
 		return err
 	}
+	return c.inspectFirst(ctx, candidates, inspect)
+}
+
+// inspectFirst calls inspect with the first of candidates that can be reached.
+func (c *Client) inspectFirst(ctx context.Context, candidates []server, inspect func(context.Context, *session) error) error {
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
 	// A member that has no list of tokens refuses with ErrNoQuorum, and another may have one.

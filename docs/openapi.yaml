@@ -246,6 +246,30 @@ paths:
           description: The assignment is in progress.
           content: {application/json: {schema: {$ref: "#/components/schemas/AssignProgress"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/config:
+    get:
+      operationId: listSettings
+      summary: List the settings of the cluster
+      responses:
+        "200":
+          description: Every setting, sorted by name
+          content: {application/json: {schema: {$ref: "#/components/schemas/SettingList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/config/{name}:
+    parameters:
+      - {name: name, in: path, required: true, description: A name from /v1/config, schema: {type: string}}
+    put:
+      operationId: setSetting
+      summary: Change a setting
+      description: Send it to any voter, with an admin token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SettingValue"}}}
+      responses:
+        "200":
+          description: The setting, with its value in canonical form
+          content: {application/json: {schema: {$ref: "#/components/schemas/Setting"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/replicas:
     get:
       operationId: listReplicas
@@ -619,6 +643,8 @@ components:
         voters: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
         warnings: {type: array, items: {type: string}}
         assignments: {type: array, items: {$ref: "#/components/schemas/VoterAssignment"}}
+        zone: {type: string}
+        settings: {type: array, items: {$ref: "#/components/schemas/Setting"}}
         learners: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
         accepted_attestation: {type: string}
         commit_latency: {$ref: "#/components/schemas/LatencySummary"}
@@ -791,9 +817,28 @@ components:
         phi: {type: number, nullable: true}
         address: {type: string}
         http_url: {type: string}
+        zone: {type: string}
         kafka_address: {type: string}
         accusations: {type: array, items: {$ref: "#/components/schemas/Accusation"}}
         impairments: {type: array, items: {$ref: "#/components/schemas/Impairment"}}
+    Setting:
+      type: object
+      required: [name, value, default, description]
+      properties:
+        name: {type: string}
+        value: {type: string}
+        default: {type: string}
+        description: {type: string}
+    SettingList:
+      type: object
+      required: [settings]
+      properties:
+        settings: {type: array, items: {$ref: "#/components/schemas/Setting"}}
+    SettingValue:
+      type: object
+      required: [value]
+      properties:
+        value: {type: string}
     Accusation:
       type: object
       required: [accuser, reason]

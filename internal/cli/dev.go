@@ -31,6 +31,7 @@ them, each with the command that restarts it. A member that dies is not restarte
 	flags.IntVar(&config.VoterCount, "voters", localcluster.DefaultVoterCount, "number of voters: 1, 3 or 5")
 	flags.IntVar(&config.FollowerCount, "followers", 2, "number of followers")
 	flags.IntVar(&config.GatewayCount, "gateways", 3, "number of gateways")
+	flags.IntVar(&config.ZoneCount, "zones", 0, "spread the members of each role over `N` zones, named zone-1 to zone-N")
 	flags.StringVar(&config.Directory, "data-dir", "quorlog-data", "`DIR` for the members' data and logs")
 	flags.IntVar(&config.BasePort, "base-port", localcluster.DefaultBasePort, "first of the members' consecutive ports")
 	flags.Uint16Var(&config.VoterLimits.CPUCount, "voter-cpus", 0, "pin each voter to `N` CPUs of its own")

@@ -55,6 +55,13 @@ func printMembers(output io.Writer, members []service.Member) error {
 		}
 		rows = append(rows, []string{member.Name, string(member.Role), string(member.State), phi, member.Address, strings.Join(suspicionReports, ", "), formatImpairments(member.Impairments)})
 	}
+	if slices.ContainsFunc(members, func(member service.Member) bool { return member.Zone != "" }) {
+		const zoneColumn = 5
+		rows[0] = slices.Insert(rows[0], zoneColumn, "ZONE")
+		for i, member := range members {
+			rows[i+1] = slices.Insert(rows[i+1], zoneColumn, member.Zone)
+		}
+	}
 	return printTable(output, rows)
 }
 

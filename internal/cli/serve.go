@@ -63,10 +63,12 @@ func newServeCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar((*string)(&config.Role), "role", "", "`ROLE` of this member: voter, follower or gateway")
 	flags.StringVar(&config.Name, "name", "", "`NAME` of this member, unique in the cluster")
+	flags.StringVar(&config.Zone, "zone", "", "`NAME` of this member's availability zone or region (default none)")
 	flags.Var((*clusterIDFlag)(&config.ClusterID), "cluster-id", "the only cluster to join, which a follower or gateway needs (default the file cluster-id in --credentials)")
 	flags.StringVar(&config.ListenAddress, "listen", fmt.Sprint("127.0.0.1:", localcluster.DefaultBasePort), "`ADDRESS` of the native protocol (TCP) and of gossip (UDP)")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`ADDRESS` at which others reach --listen (default the same)")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`ADDRESS` of the HTTP API (default the port after --listen)")
+	flags.StringVar(&config.HTTPAdvertiseAddress, "http-advertise", "", "`ADDRESS` at which clients reach --http-listen (default the same, with the host of --advertise for a wildcard)")
 	flags.StringVar(&config.KafkaListenAddress, "kafka-listen", "", "on a gateway or follower: `ADDRESS` at which to serve Kafka clients (default none)")
 	flags.StringVar(&config.KafkaAdvertiseAddress, "kafka-advertise", "", "`ADDRESS` at which clients reach --kafka-listen (default the same, with the host of --advertise for a wildcard)")
 	flags.StringVar(&config.CredentialsDirectory, "credentials", "", "this member's `DIR` from quorlog init, needed off loopback; SIGHUP reloads it")

@@ -27,6 +27,7 @@ var scopesByRoute = map[*route]routeScopes{
 	routes["/v1/topics"]:              {get: auth.ScopeAny},
 	routes[topicPathPrefix]:           {get: auth.ScopeAny},
 	routes[requestPathPrefix]:         {get: auth.ScopeAny},
+	routes["/v1/config"]:              {get: auth.ScopeAny},
 	routes["/v1/status"]:              {get: auth.ScopeAny},
 	routes["/v1/members"]:             {get: auth.ScopeAny},
 	routes["/v1/elections"]:           {get: auth.ScopeAny},

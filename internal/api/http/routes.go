@@ -38,6 +38,8 @@ var routes = map[string]*route{
 	},
 	topicPathPrefix:   {get: endpoint{serve: (*handler).serveTopic}, put: endpoint{serve: (*handler).serveTopicCreation}},
 	voterPathPrefix:   {put: endpoint{serve: (*handler).serveVoterAssignment}},
+	settingPathPrefix: {put: endpoint{serve: (*handler).serveSettingWrite}},
+	"/v1/config":      {get: endpoint{serve: (*handler).serveSettings}},
 	"/v1/topics":      {get: endpoint{serve: (*handler).serveTopics}},
 	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},
 	"/v1/appends":     {post: endpoint{serve: (*handler).serveLineAppends}},
@@ -58,7 +60,7 @@ var routes = map[string]*route{
 }
 
 func findRoute(path string) *route {
-	for _, prefix := range [...]string{eventPathPrefix, cursorPathPrefix, topicPathPrefix, voterPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
+	for _, prefix := range [...]string{eventPathPrefix, cursorPathPrefix, topicPathPrefix, voterPathPrefix, settingPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
 		if strings.HasPrefix(path, prefix) {
 			return routes[prefix]
 		}

@@ -23,6 +23,7 @@ var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
 	clientproto.KindWriteCursor:    auth.ScopeRead,
 	clientproto.KindGetTopic:       auth.ScopeAny,
 	clientproto.KindListTopics:     auth.ScopeAny,
+	clientproto.KindListSettings:   auth.ScopeAny,
 	clientproto.KindFind:           auth.ScopeAny,
 	clientproto.KindStatus:         auth.ScopeAny,
 	clientproto.KindMembers:        auth.ScopeAny,

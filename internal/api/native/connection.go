@@ -89,6 +89,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 		c.startAppend(request.ID, request.Append, request.ChainPosition, arrivalTime.Add(request.Timeout))
 	case clientproto.KindRead, clientproto.KindTail, clientproto.KindFind, clientproto.KindElections, clientproto.KindTransfer, clientproto.KindAttest,
 		clientproto.KindClusterCommand, clientproto.KindAssignVoter, clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics,
+		clientproto.KindListSettings, clientproto.KindSetSetting,
 		clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		if c.queries == nil {
 			c.queries = newQueryRunner(c)

@@ -64,6 +64,8 @@ func (r *queryRunner) startQuery(request clientproto.Request) {
 		group, serve = &r.finds, r.serveCursorRequest
 	case clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics:
 		group, serve = &r.finds, r.serveTopicRequest
+	case clientproto.KindListSettings, clientproto.KindSetSetting:
+		group, serve = &r.finds, r.serveSettingRequest
 	case clientproto.KindFind:
 		group, serve = &r.finds, r.serveFind
 	}

@@ -16,6 +16,8 @@ type Member struct {
 	Name  string   `json:"name"`
 	Role  Role     `json:"role"`
 	State Liveness `json:"state"`
+	// Zone is empty for a member without --zone, and below feature level 4.
+	Zone string `json:"zone,omitempty"`
 	// Phi is nil unless the reporting member observes this one.
 	Phi *float64 `json:"phi"`
 	// Address is the advertised host:port of the native protocol (TCP) and of gossip (UDP).

@@ -21,6 +21,7 @@ type Backend struct {
 	RequestFinder
 	CursorStore
 	TopicRegistry
+	SettingStore
 	PartitionEndFinder
 	Inspector
 	ElectionReporter

@@ -32,6 +32,8 @@ type Status struct {
 	Name  string `json:"name"`
 	Role  Role   `json:"role"`
 	State State  `json:"state"`
+	// Zone is the member's --zone.
+	Zone string `json:"zone,omitempty"`
 	// Version is that of the member's binary.
 	Version string `json:"version"`
 	// UptimeMilliseconds is the member's monotonic clock when it took this status.
@@ -71,6 +73,8 @@ type Status struct {
 	Assignments VoterAssignments `json:"assignments,omitempty"`
 	// Learners are the voter processes that are connected to this voter, and have no slot's name and address.
 	Learners []Endpoint `json:"learners,omitempty"`
+	// Settings is a voter's own copy, which needs no quorum and may be stale.
+	Settings []Setting `json:"settings,omitempty"`
 	// Warnings each name a condition that needs an operator, and its remedy.
 	Warnings []string `json:"warnings,omitempty"`
 	// AwaitsCreation is true on a voter that knows of no cluster, and has not been ordered to form one.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/detect/swim"
 	"github.com/quorlog/quorlog/internal/net/rawtimer"
 	"github.com/quorlog/quorlog/internal/net/transport"
@@ -26,6 +27,8 @@ type Config struct {
 	HTTPURL string
 	// KafkaAddress may be empty.
 	KafkaAddress string
+	// Zone may be empty. It is announced from feature level 4.
+	Zone string
 	// SeedAddresses are members to join through. They may be down, and may include this member.
 	SeedAddresses []string
 	// Socket must stay open until Run returns. The caller closes it.
@@ -39,7 +42,15 @@ type Config struct {
 func (c Config) Validate() error { return c.getProfile().Validate() }
 
 func (c Config) getProfile() swim.Profile {
-	return swim.Profile{Name: c.Name, Role: c.Role, Address: c.Address, HTTPURL: c.HTTPURL, KafkaAddress: c.KafkaAddress}
+	return swim.Profile{Name: c.Name, Role: c.Role, Address: c.Address, HTTPURL: c.HTTPURL, KafkaAddress: c.KafkaAddress, Zone: c.Zone}
+}
+
+// getAnnouncedZone is empty while the cluster may have members that would discard each packet with a zone.
+func (c Config) getAnnouncedZone() string {
+	if c.Dialer.Identity.FeatureLevel() < wire.FeatureLevel4 {
+		return ""
+	}
+	return c.Zone
 }
 
 // Service is a member's view of the cluster. It is safe for concurrent use.
@@ -86,6 +97,7 @@ func newNode(config Config, seedAddresses []string) *swim.Node {
 		SeedAddresses: seedAddresses,
 		Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
+	nodeConfig.Profile.Zone = config.getAnnouncedZone()
 	if keys := config.Dialer.Identity.Member; keys != nil {
 		nodeConfig.Signer = keys
 	}
@@ -130,6 +142,21 @@ func (s *Service) ListEndpoints(role service.Role) []service.Endpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.node.ListEndpoints(role)
+}
+
+// GroupEndpointsByZone returns the members of ListEndpoints by zone, which is "" for those without one.
+// The result is cached, and must not be modified.
+func (s *Service) GroupEndpointsByZone(role service.Role) map[string][]service.Endpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.node.GroupEndpointsByZone(role)
+}
+
+// GetZone returns the zone that the member name has announced, or "".
+func (s *Service) GetZone(name string) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.node.GetZone(name)
 }
 
 // ReportImpairment tells every member about an impairment of the member name, which may be this one.
@@ -226,6 +253,7 @@ func (s *Service) advanceNode(hasBacklog bool) swim.Effects {
 	defer s.mutex.Unlock()
 	s.node.SetClusterID(s.config.Dialer.Identity.ClusterID())
 	s.node.SetBacklog(hasBacklog)
+	s.node.AnnounceZone(s.config.getAnnouncedZone())
 	now := clock.Now()
 	effects := s.node.Advance(now)
 	if deadline := s.node.Deadline(); deadline != s.timerDeadline || s.isInterrupted {

@@ -15,7 +15,7 @@ const (
 // mergeGossip applies r and, if it was new, gossips it.
 func (n *Node) mergeGossip(r record) {
 	known := n.findPeer(r.Name)
-	wasLive := known != nil && known.state.isLive() && known.processID == r.processID
+	wasLive := known != nil && known.state.isLive() && known.processID == r.processID && known.Zone == r.Zone
 	switch m := n.mergeRecord(r, sourceGossip); {
 	case m == nil:
 	case wasLive && m.state.isLive() && !m.awaitsRefusal():

@@ -110,7 +110,7 @@ type Node struct {
 	relays        []*relay
 	suspicions    []*suspicion
 	verifications []*verification
-	endpointCache map[service.Role][]service.Endpoint
+	endpointCache map[service.Role]endpointListing
 }
 
 // New returns a node that knows only itself.
@@ -126,12 +126,21 @@ func New(config Config, now clock.Instant) *Node {
 		nextTick:      now.Add(time.Duration(config.Random.Int64N(int64(tickInterval)))),
 		nextRound:     clock.Never,
 		seeds:         newSeeds(config.SeedAddresses, now),
-		endpointCache: map[service.Role][]service.Endpoint{},
+		endpointCache: map[service.Role]endpointListing{},
 	}
 }
 
 // SetClusterID sets the ID that packets carry and are checked against. It is zero until known.
 func (n *Node) SetClusterID(id event.ClusterID) { n.clusterID = id }
+
+// AnnounceZone sets this node's Profile.Zone, which must keep the profile valid. It is idempotent.
+func (n *Node) AnnounceZone(zone string) {
+	if previous := n.self.record; previous.Zone != zone {
+		n.self.Zone = zone
+		n.refuteRecord(&previous)
+		delete(n.endpointCache, previous.Role)
+	}
+}
 
 // Deadline returns when Advance is due if no input arrives.
 func (n *Node) Deadline() clock.Instant {

@@ -30,6 +30,8 @@ type Profile struct {
 	HTTPURL string
 	// KafkaAddress may be empty. It shares maxHTTPURLBytes with HTTPURL.
 	KafkaAddress string
+	// Zone may be empty. It shares maxAddressBytes with Address. Members below feature level 4 cannot decode a record that has one.
+	Zone string
 }
 
 // Validate returns an error if other members would reject the profile.
@@ -43,6 +45,7 @@ func (p Profile) Validate() error {
 	return errors.Join(
 		validateText("name", p.Name, maxNameBytes),
 		validateText("address", p.Address, maxAddressBytes),
+		validateText("zone", p.Zone, max(maxAddressBytes-len(p.Address)-1, 0)),
 		validateText("HTTP URL", p.HTTPURL, maxHTTPURLBytes),
 		validateText("Kafka address", p.KafkaAddress, max(maxHTTPURLBytes-len(p.HTTPURL), 0)),
 	)
@@ -145,13 +148,21 @@ func (r *record) awaitsRefusal() bool {
 	return r.state == stateSuspect && r.countSuspicionReports(reasonConnectionRefused) > 0
 }
 
+// roleFlagZone is set in the role of a record that has a zone.
+const roleFlagZone = 0x80
+
 // A record:
 //
-//	name | role u8 | address | HTTP URL | Kafka address | incarnation uvarint | process ID u64 | signature | state u8 |
+//	name | role u8 | [zone] | address | HTTP URL | Kafka address | incarnation uvarint | process ID u64 | signature | state u8 |
 //	age in seconds uvarint | suspicion report count uvarint | (accuser | reason u8)...
 func (r *record) encode(encoder *wire.Encoder) {
 	encoder.PutString(r.Name)
-	encoder.PutUint8(uint8(slices.Index(roles, r.Role)))
+	if role := uint8(slices.Index(roles, r.Role)); r.Zone == "" {
+		encoder.PutUint8(role)
+	} else {
+		encoder.PutUint8(role | roleFlagZone)
+		encoder.PutString(r.Zone)
+	}
 	encoder.PutString(r.Address)
 	encoder.PutString(r.HTTPURL)
 	encoder.PutString(r.KafkaAddress)
@@ -167,15 +178,26 @@ func (r *record) encode(encoder *wire.Encoder) {
 	}
 }
 
+func decodeProfile(decoder *wire.Decoder) Profile {
+	p := Profile{Name: decoder.ReadString()}
+	role := decoder.ReadUint8()
+	if role&roleFlagZone != 0 {
+		if p.Zone = decoder.ReadString(); p.Zone == "" {
+			decoder.Failf("role has the zone flag and the zone is empty")
+		}
+	}
+	if index := int(role &^ roleFlagZone); index < len(roles) {
+		p.Role = roles[index]
+	} else {
+		decoder.Failf("role is %d, expected less than %d", index, len(roles))
+	}
+	p.Address, p.HTTPURL, p.KafkaAddress = decoder.ReadString(), decoder.ReadString(), decoder.ReadString()
+	return p
+}
+
 func decodeRecord(decoder *wire.Decoder) record {
 	r := record{
-		Profile: Profile{
-			Name:         decoder.ReadString(),
-			Role:         roles[decodeEnum(decoder, "role", len(roles))],
-			Address:      decoder.ReadString(),
-			HTTPURL:      decoder.ReadString(),
-			KafkaAddress: decoder.ReadString(),
-		},
+		Profile:     decodeProfile(decoder),
 		incarnation: decoder.ReadUvarint(),
 		processID:   decoder.ReadUint64(),
 		signature:   decoder.ReadString(),

@@ -57,6 +57,12 @@ const KindClusterCommand transport.Kind = 32
 // KindAssignVoter is answered with KindDocument: service.AssignProgress. It exists from wire version 4.
 const KindAssignVoter transport.Kind = 33
 
+// The requests about settings need wire version 4.
+const (
+	KindListSettings transport.Kind = iota + 36 // KindDocument: []service.Setting
+	KindSetSetting                              // KindDocument: service.Setting
+)
+
 // KindCheckKafkaConsumer needs wire version 4, and is sent only by members. It is answered with KindDocument: bool.
 const KindCheckKafkaConsumer transport.Kind = 40
 

@@ -50,6 +50,7 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover ||
 			requestKind >= KindTicket && requestKind <= KindWriteCursor || IsTopicRequest(requestKind) ||
 			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer || requestKind == KindAssignVoter ||
+			requestKind == KindListSettings || requestKind == KindSetSetting ||
 			requestKind == KindCheckKafkaConsumer
 	case KindDone:
 		return requestKind == KindAttest || requestKind == KindClusterCommand || requestKind == KindPing

@@ -28,6 +28,7 @@ import (
 //	KindCheckKafkaConsumer  routing key u64
 //	KindTransfer  successor bytes
 //	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
+//	KindSetSetting  name bytes | value bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
 //	KindWriteCursor  see encodeCursorWrite
 //	KindCreateTopic, KindGetTopic  name bytes | partition count uvarint
@@ -58,6 +59,8 @@ type Request struct {
 	Successor string
 	// Assignment is set for KindAssignVoter.
 	Assignment *service.AssignRequest
+	// Setting is set for KindSetSetting, with only Name and Value.
+	Setting *service.Setting
 	// RoutingKey is the subject of KindCheckKafkaConsumer.
 	RoutingKey uint64
 	// ClusterCommand is set for KindClusterCommand.
@@ -93,6 +96,9 @@ func (r *Request) Encode(buffer []byte) []byte {
 		}
 	case KindAssignVoter:
 		encodeAssignRequest(&encoder, r.Assignment)
+	case KindSetSetting:
+		encoder.PutString(r.Setting.Name)
+		encoder.PutString(r.Setting.Value)
 	case KindCheckKafkaConsumer:
 		encoder.PutUint64(r.RoutingKey)
 	case KindTransfer:
@@ -136,6 +142,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		err = event.ValidateRequestID("request ID", request.RequestID)
 	case KindAssignVoter:
 		request.Assignment = decodeAssignRequest(decoder)
+	case KindSetSetting:
+		request.Setting = &service.Setting{Name: decoder.ReadString(), Value: decoder.ReadString()}
 	case KindCheckKafkaConsumer:
 		request.RoutingKey = decoder.ReadUint64()
 	case KindTransfer:
@@ -148,7 +156,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q. To replace a voter, use `quorlog voters assign`",
 				request.Attestation, service.AttestNotRestored)
 		}
-	case KindTicket, KindListTopics, KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
+	case KindTicket, KindListTopics, KindListSettings, KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
 	default:
 		decoder.Failf("frame kind %d is not a request", frame.Kind)
 	}

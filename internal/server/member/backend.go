@@ -12,6 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/state/cursor"
 	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/state/setting"
 	"github.com/quorlog/quorlog/internal/state/topic"
 )
 
@@ -24,6 +25,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 		backend.Inspector = cursorInspector{Inspector: adapter, addCursorStatus: role.AddCursorStatus}
 	}
 	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
+	backend.SettingStore = setting.Store{State: h.State, Role: h.Config.Role, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.PartitionEndFinder = logstate.EndFinder{Uplink: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	cursors := cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.CursorStore = cursor.PartitionLagStore{Store: cursors, Ends: backend.PartitionEndFinder}

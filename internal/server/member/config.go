@@ -19,6 +19,8 @@ import (
 type Config struct {
 	Role service.Role
 	Name string
+	// Zone is the member's failure domain. It may be empty.
+	Zone string
 	// ClusterID is the only cluster that the member joins. It may be zero on a voter, whose data directory has the ID.
 	ClusterID event.ClusterID
 	// ListenAddress is the host:port of the native protocol (TCP) and of gossip (UDP).
@@ -26,6 +28,8 @@ type Config struct {
 	// AdvertiseAddress is where other members reach ListenAddress.
 	AdvertiseAddress  string
 	HTTPListenAddress string
+	// HTTPAdvertiseAddress, unless empty, is where clients reach HTTPListenAddress.
+	HTTPAdvertiseAddress string
 	// KafkaListenAddress is empty unless the member serves Kafka clients.
 	KafkaListenAddress string
 	// KafkaAdvertiseAddress, unless empty, is where those clients reach it.

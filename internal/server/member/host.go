@@ -62,7 +62,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
-	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound, startTime: time.Now()}
+	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config), sockets: bound, startTime: time.Now()}
 	h.Metrics, h.Scheduler = metrics.NewRegistry(), new(background.Scheduler)
 	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: config.Retained.resolver, SourceIP: bound.getSourceIP()}
 	if err := h.requireClusterID(); err != nil {
@@ -75,7 +75,7 @@ func Open(config Config) (*Host, error) {
 
 	gossipConfig := gossip.Config{
 		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL, KafkaAddress: bound.getKafkaAddress(config),
-		SeedAddresses: slices.Clone(config.JoinAddresses), Socket: bound.gossip, Dialer: h.Dialer, Logger: config.Logger,
+		Zone: config.Zone, SeedAddresses: slices.Clone(config.JoinAddresses), Socket: bound.gossip, Dialer: h.Dialer, Logger: config.Logger,
 	}
 	for _, voter := range config.Voters {
 		if voter.Name != config.Name {
@@ -193,7 +193,7 @@ func (h *Host) GetBaseStatus() service.Status {
 	leadership := h.Uplink.GetLeadership()
 	status := service.Status{
 		Name: h.Config.Name, Role: h.Config.Role, Version: service.GetVersion(), State: service.StateServing, UptimeMilliseconds: time.Since(h.startTime).Milliseconds(),
-		EndOffset: h.Uplink.GetEndOffset(), WaitingFor: []string{}, Origin: h.Uplink.GetOrigin(), Warnings: h.listHistoryWarnings(),
+		Zone: h.Config.Zone, EndOffset: h.Uplink.GetEndOffset(), WaitingFor: []string{}, Origin: h.Uplink.GetOrigin(), Warnings: h.listHistoryWarnings(),
 	}
 	status.SetLeadership(leadership)
 	if status.Role != service.RoleVoter {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -69,8 +70,8 @@ func (s *sockets) getSourceIP() net.IP {
 	return nil
 }
 
-func (s *sockets) getHTTPURL(advertiseAddress string) string {
-	return s.urlPrefix + getClientAddress(s.http, advertiseAddress)
+func (s *sockets) getHTTPURL(config Config) string {
+	return s.urlPrefix + cmp.Or(config.HTTPAdvertiseAddress, getClientAddress(s.http, config.AdvertiseAddress))
 }
 
 // getClientAddress replaces a wildcard host by that of advertiseAddress, which is valid.

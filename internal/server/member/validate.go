@@ -17,7 +17,15 @@ import (
 
 // Validate returns an error that names the first invalid flag and its remedy. It opens no socket.
 func (c Config) Validate() error {
-	return cmp.Or(c.validateRoleFlags(), auth.ValidateName("--name", c.Name), c.validateAddresses(), c.validateVoter(), c.validateArchive(), c.validateKafka())
+	return cmp.Or(c.validateRoleFlags(), auth.ValidateName("--name", c.Name), c.validateZone(),
+		c.validateAddresses(), c.validateVoter(), c.validateArchive(), c.validateKafka())
+}
+
+func (c Config) validateZone() error {
+	if c.Zone == "" {
+		return nil
+	}
+	return auth.ValidateName("--zone", c.Zone)
 }
 
 func (c Config) validateRoleFlags() error {
@@ -51,6 +59,11 @@ func (c Config) validateAddresses() error {
 	}
 	if _, _, err := splitAddress("--http-listen", c.HTTPListenAddress); err != nil {
 		return err
+	}
+	if c.HTTPAdvertiseAddress != "" {
+		if err := ValidateDestination("--http-advertise", c.HTTPAdvertiseAddress); err != nil {
+			return err
+		}
 	}
 	for _, address := range c.JoinAddresses {
 		if err := ValidateDestination("an address in --join", address); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/quorlog/quorlog/internal/server/member"
 	"github.com/quorlog/quorlog/internal/state/cursor"
 	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/state/setting"
 )
 
 // statusReporter explains a voter's state to operators, and takes their attestations.
@@ -34,6 +35,7 @@ func (r *statusReporter) getStatus() service.Status {
 	status.Warnings = append(status.Warnings, r.directory.listWarnings(r.host.Config, c.isVerified())...)
 	c.tieredLog.addArchiveStatus(&status)
 	c.creation.addStatus(&status)
+	status.Settings = setting.ListLocal(c.state)
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
 	// A rolling restart continues once this voter is ready, and may then make it the leader. Without
 	// filters it would read the disk several times for each append, and page faults would stall its commits.

@@ -16,8 +16,9 @@ const (
 	TokenPrefix   = "token/"
 	// TopicPrefix needs feature level 2.
 	TopicPrefix = "topic/"
-	// VoterPrefix needs feature level 4.
-	VoterPrefix = "voter/"
+	// VoterPrefix and SettingPrefix need feature level 4.
+	VoterPrefix   = "voter/"
+	SettingPrefix = "setting/"
 )
 
 // KafkaGroupPrefix and a name form a key that exists while that Kafka group may have consumers.
@@ -43,6 +44,9 @@ const (
 	// From feature level 4 these apply to KafkaGroupPrefix.
 	MaxGroupKeys  = 10_000
 	MaxGroupBytes = 2 << 20
+	// These apply to SettingPrefix.
+	MaxSettingKeys  = 100
+	MaxSettingBytes = 64 << 10
 	// These bound one attachment. See attachmentQuotas for their sums.
 	MaxCursorAttachmentBytes = 4 << 10
 	MaxGroupAttachmentBytes  = 2 << 20
@@ -51,7 +55,7 @@ const (
 	entryOverheadBytes = 16
 )
 
-var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaGroupPrefix, KafkaPrefix, TokenPrefix, TopicPrefix, VoterPrefix}
+var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaGroupPrefix, KafkaPrefix, TokenPrefix, TopicPrefix, VoterPrefix, SettingPrefix}
 
 // findNamespace returns the index of key's first prefix in namespaces, or -1.
 func findNamespace(key string) int {

@@ -62,6 +62,8 @@ func (u usage) exceedsPercent(percent int, quota usage) bool {
 
 func (m *Machine) getQuota(namespace int) usage {
 	switch prefix := namespaces[namespace]; {
+	case prefix == SettingPrefix:
+		return usage{keyCount: MaxSettingKeys, byteCount: MaxSettingBytes}
 	case prefix == TopicPrefix:
 		return usage{MaxTopicKeys, MaxTopicBytes}
 	case m.featureLevel < wire.FeatureLevel2:

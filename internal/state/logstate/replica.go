@@ -82,6 +82,13 @@ func (r *Replica) List(prefix string) ([]service.StateEntry, event.LogPosition) 
 	return r.machine.List(prefix), r.machine.LogPosition()
 }
 
+// Get is Machine.Get.
+func (r *Replica) Get(key string) (service.StateEntry, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.Get(key)
+}
+
 // GetFeatureLevel is Machine.FeatureLevel, with the log position that it reflects.
 func (r *Replica) GetFeatureLevel() (wire.FeatureLevel, event.LogPosition) {
 	r.mutex.Lock()

@@ -28,6 +28,8 @@ type Member struct {
 	DataDirectory    string       `json:"data_dir"`
 	RuntimeDirectory string       `json:"runtime_dir"`
 	LogFile          string       `json:"log_file"`
+	// Zone is empty without Config.ZoneCount.
+	Zone string `json:"zone,omitempty"`
 	// KafkaAddress is empty on voters.
 	KafkaAddress string `json:"kafka_address,omitempty"`
 	// ClientCredentials is a directory with ca.pem and an admin token, if the cluster is secure.

@@ -40,6 +40,8 @@ type Config struct {
 	Directory  string
 
 	VoterCount, FollowerCount, GatewayCount int
+	// ZoneCount, unless 0, spreads the hosts of each role over so many zones in turn.
+	ZoneCount int
 	// NamePrefix precedes the name of each member.
 	NamePrefix string
 
@@ -85,6 +87,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("--followers is %d; use 0 to %d", c.FollowerCount, maxRoleCount)
 	case c.GatewayCount < 0 || c.GatewayCount > maxRoleCount:
 		return fmt.Errorf("--gateways is %d; use 0 to %d", c.GatewayCount, maxRoleCount)
+	case c.ZoneCount < 0 || c.ZoneCount > maxRoleCount:
+		return fmt.Errorf("--zones is %d; use 0 to %d", c.ZoneCount, maxRoleCount)
 	case c.Directory == "":
 		return fmt.Errorf("--data-dir is empty; name a directory")
 	}
@@ -127,6 +131,15 @@ func (c Config) ListVoterAddresses() []string {
 	return addresses
 }
 
+// getZone returns the zone of a member, which the members of its host share.
+func (c Config) getZone(role service.Role, roleIndex int) string {
+	if c.ZoneCount == 0 {
+		return ""
+	}
+	membersPerHost := map[service.Role]int{service.RoleFollower: c.FollowersPerHost, service.RoleGateway: c.GatewaysPerHost}[role]
+	return fmt.Sprint("zone-", roleIndex/max(1, membersPerHost)%c.ZoneCount+1)
+}
+
 func formatName(role service.Role, roleIndex int) string {
 	return fmt.Sprintf("%s-%d", role, roleIndex+1)
 }
@@ -141,6 +154,7 @@ func planMembers(config Config, cpus []int) []Member {
 			member := Member{
 				Name:             name,
 				Role:             role,
+				Zone:             config.getZone(role, roleIndex),
 				Address:          address.String(),
 				HTTPURL:          "http://" + httpAddress,
 				DataDirectory:    filepath.Join(config.Directory, "data", name),
@@ -152,6 +166,9 @@ func planMembers(config Config, cpus []int) []Member {
 				listRoleFlags(config, member),
 				listSizingFlags(config, role, roleIndex, cpus),
 			)
+			if member.Zone != "" {
+				member.Command = append(member.Command, "--zone", member.Zone)
+			}
 			if role != service.RoleVoter {
 				member.KafkaAddress = config.getKafkaAddress(len(members)).String()
 				member.Command = append(member.Command, "--kafka-listen", member.KafkaAddress)

@@ -18,7 +18,7 @@ func checkListening(ctx context.Context, member Member) error {
 	return err
 }
 
-func checkReady(ctx context.Context, member Member, aliveNames []string) error {
+func checkReady(ctx context.Context, member Member, aliveMembers Members) error {
 	status, err := member.FetchStatus(ctx)
 	if err != nil {
 		return err
@@ -31,13 +31,15 @@ func checkReady(ctx context.Context, member Member, aliveNames []string) error {
 	if err != nil {
 		return err
 	}
-	isAlive := make(map[string]bool, len(view))
+	peers := make(map[string]service.Member, len(view))
 	for _, peer := range view {
-		isAlive[peer.Name] = peer.State == service.Alive
+		peers[peer.Name] = peer
 	}
-	for _, name := range aliveNames {
-		if !isAlive[name] {
-			return fmt.Errorf("it does not list %s as alive", name)
+	for _, expected := range aliveMembers {
+		if peer := peers[expected.Name]; peer.State != service.Alive {
+			return fmt.Errorf("it does not list %s as alive", expected.Name)
+		} else if expected.Zone != "" && peer.Zone != expected.Zone {
+			return fmt.Errorf("it does not list %s in %s", expected.Name, expected.Zone)
 		}
 	}
 	return nil
@@ -47,8 +49,8 @@ func checkReady(ctx context.Context, member Member, aliveNames []string) error {
 // the others as alive. It ignores members that are down after Kill or Terminate. If another
 // member exits, it returns an *ExitError.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	names := slices.DeleteFunc(c.ListMembers().ListNames(), func(name string) bool { return c.isSignaled(c.getProcess(name)) })
-	return c.waitUntilAll(ctx, names, func(ctx context.Context, member Member) error { return checkReady(ctx, member, names) })
+	members := slices.DeleteFunc(slices.Clone(c.ListMembers()), func(member Member) bool { return c.isSignaled(c.getProcess(member.Name)) })
+	return c.waitUntilAll(ctx, members.ListNames(), func(ctx context.Context, member Member) error { return checkReady(ctx, member, members) })
 }
 
 // waitUntilAll polls each named member until check has succeeded on it once.

@@ -4,6 +4,7 @@ import { LookupPanel } from "./lookup.js";
 import { MemberPanels } from "./members.js";
 import { PositionPanels } from "./positions.js";
 import { initializeSession, isSignedOut } from "./session.js";
+import { SettingPanel } from "./settings.js";
 import { fetchSnapshot } from "./snapshot.js";
 import { renderSummary } from "./summary.js";
 import { TrafficPanels } from "./traffic.js";
@@ -11,7 +12,7 @@ import { refreshMilliseconds } from "./tuning.js";
 
 const traffic = new TrafficPanels();
 const elections = new ElectionPanel();
-const panels = [traffic, new MemberPanels(), new PositionPanels(), new LookupPanel()];
+const panels = [traffic, new MemberPanels(), new PositionPanels(), new SettingPanel(), new LookupPanel()];
 let snapshot;
 // refreshError is set while the last refresh has failed.
 let refreshError;

@@ -41,6 +41,7 @@ export class MemberPanels {
     { heading: "Role", getText: (member) => member.role },
     { heading: "State", getText: (member) => member.health, createContent: createState },
     { heading: "Phi", getText: (member) => formatNumber(member.phi, 2) },
+    { heading: "Zone", getText: (member) => member.zone ?? "" },
     { heading: "Evidence", getText: (member) => member.evidence.join("\n") },
   ]);
   #assignments = new Table("assignments", [

@@ -1,0 +1,20 @@
+package service
+
+import "context"
+
+// Setting is a value that all voters share.
+type Setting struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+	// Default is the Value of a new cluster.
+	Default     string `json:"default"`
+	Description string `json:"description"`
+}
+
+// SettingStore holds the replicated settings. Both operations are linearizable.
+type SettingStore interface {
+	// ListSettings returns every setting, sorted by name.
+	ListSettings(ctx context.Context) ([]Setting, error)
+	// SetSetting returns the setting with value in its canonical form. Members other than voters return problem.InvalidRequest.
+	SetSetting(ctx context.Context, name, value string) (Setting, error)
+}

@@ -1,0 +1,52 @@
+// Package setting keeps the cluster's settings in the replicated state.
+package setting
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+)
+
+// LeaderZones names the setting whose value SplitZones reads.
+const LeaderZones = "leader-zones"
+
+const maxLeaderZones = 5
+
+// definition describes one setting.
+type definition struct {
+	name, defaultValue, description string
+	// normalize returns the canonical form of a value, or an error that names the valid ones.
+	normalize func(value string) (string, error)
+}
+
+// definitions is sorted by name. The APIs, `quorlog config` and the dashboard list its entries.
+var definitions = []definition{
+	{LeaderZones, "", "The zones for the leader, in order of preference and separated by commas. Empty for any zone.", normalizeZones},
+}
+
+// SplitZones returns the zones in a canonical value of LeaderZones.
+func SplitZones(value string) []string {
+	return strings.FieldsFunc(value, func(character rune) bool { return character == ',' })
+}
+
+func normalizeZones(value string) (string, error) {
+	if value == "" {
+		return "", nil
+	}
+	var zones []string
+	for zone := range strings.SplitSeq(value, ",") {
+		zone = strings.TrimSpace(zone)
+		switch err := auth.ValidateName("a zone", zone); {
+		case err != nil:
+			return "", err
+		case slices.Contains(zones, zone):
+			return "", fmt.Errorf("the zone %q is listed twice; list each once", zone)
+		case len(zones) == maxLeaderZones:
+			return "", fmt.Errorf("more than %d zones are listed; list only zones of voters", maxLeaderZones)
+		}
+		zones = append(zones, zone)
+	}
+	return strings.Join(zones, ","), nil
+}
