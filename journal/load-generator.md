@@ -61,15 +61,37 @@ That removed the stacks and the wake-ups, and the ballast fell to 68 MiB. The so
 |---|---|---|
 | JSON from padded fragments and word-wide digit conversion; a test shows that the bytes are the same | 870 ns an append | 450 ns |
 | That, a ring for the attempts in flight, and no payload allocation: user time for 400,000 appends, with verification | 4.4 s | 3.0 s |
-| The epoll loop and shared decoding of readers' batches, at 35,000/s on 4,500 connections | 2.8 cores | 1.9 cores |
-
-Readers hash every batch that they receive, and only the first with that hash decodes it.
+| The epoll loop and shared decoding of readers' batches (only the first with a batch's hash decoded it), at 35,000/s on 4,500 connections | 2.8 cores | 1.9 cores |
 
 `go test -run '^$' -bench TopRate -cpu 16 ./internal/tools/loadgen` held 999,358/s against servers that only acknowledge, with 2.8 cores in the senders (one run).
 A sender then steps every 500 µs, so that a write carries several appends. That delay counts as latency.
 
 We expected peak load to fall from 5 cores to about 2. It takes 4.3 to 4.5 on an idle machine. In the profile at half of peak load, 72% was
 system calls, and 31% was one kernel function, under the wake-up of the gateway: on loopback the sender also pays for the receiver's TCP input.
+
+## The tenfold load
+
+At 350,000 appends a second the generator sent 170 ms late, and on separate machines it spent 48 µs on each append. A profile at 50,000 a second on 750 connections, with one reader, took 22 µs:
+
+| Part | Share |
+|---|---|
+| The kernel's sends, with the receiver's TCP input and wake-up | 43% |
+| The kernel's reads and polls | 11% |
+| TLS records | 11% |
+| The reader's decoding | 6% |
+| Generating events | 3% |
+
+The guess that payloads or the record cost much was wrong. Three things outside that profile explain the rest:
+
+- **Eight shards were the limit,** which at 22 µs is 360,000 a second. There are now up to 16.
+- **Below that, shards mostly woke up.** Each stepped every 100 µs for about one append. Now one serves 20,000 a second instead of 12,000, and steps every 100 µs to 1 ms, for about eight appends.
+  That time counts as latency: 0.35 ms instead of 0.1 at peak load.
+- **Every generator decoded the whole log.** Twelve of them each decompress twelve events for each of their own appends, which is 16 µs (derived).
+  A reader now only hashes a whole batch, and the read-back supplies the digest of the batch with that hash. A batch that differs in any byte finds none, and fails the check.
+
+All connections also use `sendto` and `recvfrom` now, because the file layer above them took 3% of the profile.
+With 25,000 a second on 750 connections to v0.3.0, alternating on six CPUs of a busy machine, an append took 51.5, 46.0 and 50.6 µs before, and 40.6, 39.8 and 37.9 after.
+Context switches fell from 0.24-0.31 to 0.16-0.18. The changes were not timed apart.
 
 ## Checks that could not fail
 

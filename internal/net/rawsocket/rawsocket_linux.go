@@ -17,8 +17,9 @@ import (
 
 const maxVectorCount = 64
 
+// transferBytes passes no flags and no address to recvfrom and sendto, which are read and write without the checks for files.
 func transferBytes(number, descriptor uintptr, address unsafe.Pointer, length int) (int, syscall.Errno) {
-	count, _, errno := syscall.RawSyscall(number, descriptor, uintptr(address), uintptr(length))
+	count, _, errno := syscall.RawSyscall6(number, descriptor, uintptr(address), uintptr(length), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
@@ -32,7 +33,7 @@ func ReadPacket(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 
 // ReadStream returns a positive count or an error, which is syscall.EAGAIN if the socket has no data.
 func ReadStream(descriptor uintptr, buffer []byte) (int, error) {
-	count, errno := transferBytes(unix.SYS_READ, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
+	count, errno := transferBytes(unix.SYS_RECVFROM, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
 	switch {
 	case errno == syscall.EAGAIN:
 		return 0, syscall.EAGAIN
@@ -46,7 +47,7 @@ func ReadStream(descriptor uintptr, buffer []byte) (int, error) {
 
 // WriteChunk is WriteChunks without its large stack frame, which makes a new goroutine's stack grow.
 func WriteChunk(descriptor uintptr, chunk []byte) (int, syscall.Errno) {
-	return transferBytes(unix.SYS_WRITE, descriptor, unsafe.Pointer(&chunk[0]), len(chunk))
+	return transferBytes(unix.SYS_SENDTO, descriptor, unsafe.Pointer(&chunk[0]), len(chunk))
 }
 
 // WriteChunks writes a prefix of chunks with one call.

@@ -45,7 +45,6 @@ type Generator struct {
 	dialSlots   chan struct{}
 	firstOffset event.Offset
 	startTime   clock.Instant
-	digests     digestCache
 	// connectDuration is the time that all producers took to connect. It is final once clients have ended.
 	connectDuration time.Duration
 	// heapBallast is never accessed. It spaces out garbage collections; see reserveHeap.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -45,7 +46,7 @@ func (g *Generator) fetchEndOffset(ctx context.Context) (event.Offset, error) {
 	return reply.Page.EndOffset, nil
 }
 
-// readLog reads everything since the start of the run from the voters.
+// readLog reads everything since the start of the run from the voters, and completes the readers' digests.
 func (g *Generator) readLog(ctx context.Context) (*checker.Log, error) {
 	endOffset, err := g.fetchEndOffset(ctx)
 	if err != nil {
@@ -58,12 +59,14 @@ func (g *Generator) readLog(ctx context.Context) (*checker.Log, error) {
 		return g.firstOffset + (endOffset-g.firstOffset)*event.Offset(index)/readBackRangeCount
 	}
 	var ranges [readBackRangeCount]checker.Log
+	var rangeDigests [readBackRangeCount]batchDigests
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range ranges {
 		group.Go(func() (err error) {
 			source := g.newVoterSession(i)
 			defer source.close()
-			ranges[i], err = g.readRange(ctx, source, getBoundary(i), getBoundary(i+1))
+			rangeDigests[i] = batchDigests{}
+			ranges[i], err = g.readRange(ctx, source, getBoundary(i), getBoundary(i+1), rangeDigests[i])
 			return err
 		})
 	}
@@ -71,14 +74,22 @@ func (g *Generator) readLog(ctx context.Context) (*checker.Log, error) {
 		return nil, err
 	}
 	log := &checker.Log{FirstOffset: g.firstOffset, TopicOffsets: checker.TopicOffsets{}}
+	digests := batchDigests{}
 	for i := range ranges {
+		for hash, digest := range rangeDigests[i] {
+			digests[hash] += digest
+		}
 		log.Events.AddList(&ranges[i].Events, 0)
 		log.TopicOffsets.MergeOffsets(ranges[i].TopicOffsets)
+	}
+	for _, current := range g.readers {
+		current.completeDigests(digests)
 	}
 	return log, nil
 }
 
-func (g *Generator) readRange(ctx context.Context, source *session, from, end event.Offset) (log checker.Log, err error) {
+// readRange adds the events in [from, end) to digests.
+func (g *Generator) readRange(ctx context.Context, source *session, from, end event.Offset, digests batchDigests) (log checker.Log, err error) {
 	log = checker.Log{FirstOffset: from, TopicOffsets: checker.TopicOffsets{}}
 	verifier := eventVerifier{workload: &g.workload, expectedWriter: g.config.ExpectedWriter}
 	var records []event.Record
@@ -97,12 +108,15 @@ func (g *Generator) readRange(ctx context.Context, source *session, from, end ev
 			if records, err = batch.AppendRecords(records[:0], page.From, page.NextOffset); err != nil {
 				return log, err
 			}
+			var digest checker.Digest
 			for i := range records {
 				if stored := verifier.verifyRecord(&records[i]); records[i].Offset >= from {
 					log.Events.Add(stored)
 					log.TopicOffsets.RecordEvent(records[i].Topic, batch.FirstOffset())
+					digest += stored.Digest
 				}
 			}
+			digests[xxh3.Hash(batch)] += digest
 		}
 		offset = page.NextOffset
 	}

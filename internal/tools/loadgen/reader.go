@@ -35,13 +35,13 @@ type reader struct {
 	view       checker.View
 	nextOffset atomic.Uint64
 	decoder    event.RecordDecoder
-	digests    *digestCache
+	batches    checker.List[receivedBatch]
 }
 
 func (g *Generator) addReader(kind readerKind, addresses []string) *reader {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	added := &reader{kind: kind, digests: &g.digests, source: session{dialer: g.dialer, addresses: addresses, timeout: readTimeout, buffer: make([]byte, readBufferBytes)}}
+	added := &reader{kind: kind, source: session{dialer: g.dialer, addresses: addresses, timeout: readTimeout, buffer: make([]byte, readBufferBytes)}}
 	added.view.Reader = fmt.Sprintf("reader %d (%s, first on %s)", len(g.readers), kind, addresses[0])
 	added.nextOffset.Store(uint64(g.firstOffset))
 	g.readers = append(g.readers, added)
@@ -138,7 +138,7 @@ func (r *reader) recordPage(page service.Page, start clock.Instant, isLeaderRead
 		read.EndOffset = page.EndOffset
 	}
 	for _, batch := range page.Batches {
-		read.Digest += r.digests.digestBatch(batch, page.From, page.NextOffset, &r.decoder)
+		read.Digest += r.recordBatch(batch, page.From, page.NextOffset)
 	}
 	r.view.Reads.Add(read)
 	r.nextOffset.Store(uint64(max(read.NextOffset, read.EndOffset)))

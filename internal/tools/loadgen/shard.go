@@ -80,7 +80,7 @@ func (g *Generator) createShards() error {
 // addShards deals producers to new shards in Zipf rank order, and spreads them evenly over the servers.
 func (g *Generator) addShards(totalRate, producerCount int, isPublic, isSecondary bool) {
 	config := &g.config
-	shards := make([]*shard, max(1, min(1+totalRate/ratePerShard, producerCount/minProducersPerShard, runtime.GOMAXPROCS(0)/2, 8)))
+	shards := make([]*shard, max(1, min(1+totalRate/ratePerShard, producerCount/minProducersPerShard, runtime.GOMAXPROCS(0)/2, maxShardCount)))
 	for i := range shards {
 		shards[i] = &shard{generator: g, isPublic: isPublic, isSecondary: isSecondary, random: rand.New(rand.NewPCG(config.Seed, uint64(len(g.shards)+i)))}
 	}
@@ -162,9 +162,9 @@ func (s *shard) getStepLimit() int {
 }
 
 // waitForNextStep returns at wakeTime or on a reply, but spaces the steps of a busy shard. The
-// interval grows with the rate, so that a write carries several appends. It counts as latency.
+// interval grows with the shard's rate, because a wake-up costs as much as two appends. It counts as latency.
 func (s *shard) waitForNextStep(stepStart, wakeTime clock.Instant) {
-	interval := min(max(maxStepInterval*time.Duration(s.generator.config.Rate)/1_000_000, minStepInterval), maxStepInterval)
+	interval := min(max(maxStepInterval*time.Duration(s.getRate())/maxStepIntervalRate, minStepInterval), maxStepInterval)
 	if now, earliest := clock.Now(), stepStart.Add(interval); wakeTime > max(now, earliest) {
 		s.poller.waitUntilReadable(wakeTime.Sub(now))
 	} else if now < earliest {

@@ -58,16 +58,18 @@ const (
 	// arrive before the original commits and some long after.
 	minDuplicateDelay   = 100 * time.Microsecond
 	duplicateDelayRatio = 10_000
-	// ratePerShard and minProducersPerShard decide the number of shards.
-	ratePerShard         = 12_000
+	// ratePerShard, minProducersPerShard and maxShardCount decide the number of shards. One can send about 60,000 appends a second.
+	ratePerShard         = 20_000
 	minProducersPerShard = 8
+	maxShardCount        = 16
 	// maxStepOperations bounds how long sending delays receiving, and the reverse.
 	maxStepOperations = 512
 	// catchUpStepOperations is several times the default number of a shard's producers.
 	catchUpStepOperations = 8192
-	// minStepInterval and maxStepInterval let one wake-up send several appends.
-	minStepInterval = 100 * time.Microsecond
-	maxStepInterval = 500 * time.Microsecond
+	// minStepInterval and maxStepInterval let one wake-up send several appends. The second applies from a shard's maxStepIntervalRate.
+	minStepInterval     = 100 * time.Microsecond
+	maxStepInterval     = time.Millisecond
+	maxStepIntervalRate = 50_000
 	// maxSleep bounds the delay of a retry that is scheduled while the shard sleeps.
 	maxSleep = 5 * time.Millisecond
 	// sendDelayPeriod samples the send delays, to save memory.
