@@ -3,6 +3,7 @@ package voterstore
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -236,9 +237,20 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 }
 
 func FuzzDecodeOrigin(f *testing.F) {
-	f.Add(origin{source: event.ClusterID{1}, base: event.LogPosition{Index: 4}, logPosition: event.LogPosition{Index: 5}}.encode())
+	encoded := origin{source: event.ClusterID{1}, base: event.LogPosition{Index: 4}, logPosition: event.LogPosition{Index: 5}}.encode()
+	siblingID := event.ClusterID{2}
+	f.Add(encoded)
+	f.Add(slices.Concat([]byte{siblingOriginVersion}, encoded[1:], siblingID[:]))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if decoded, err := decodeOrigin(payload); err == nil && !bytes.Equal(decoded.encode(), payload) {
+		decoded, err := decodeOrigin(payload)
+		if err != nil {
+			return
+		}
+		expected := payload
+		if payload[0] == siblingOriginVersion {
+			expected = slices.Concat([]byte{originVersion}, payload[1:len(payload)-len(siblingID)])
+		}
+		if !bytes.Equal(decoded.encode(), expected) {
 			t.Fatalf("%x decodes as %+v", payload, decoded)
 		}
 	})
