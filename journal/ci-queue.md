@@ -36,3 +36,16 @@ A fresh clone takes 23 minutes on 32 idle cores, against 34 before with fewer ch
 
 The stricter checks found faults at once. Two scenarios did not inject what they claimed on busy CPUs, and a long case that had never run in CI showed that a `Producer`'s appends overtook each other.
 Bugs whose cases depend on timing cannot be required to fail, so they got the state `intermittent`.
+
+## Five failures on a slower machine
+
+A run of `20b85085` took 1,947 s on another 32-core machine, against 1,401 s, and five of 989 checks failed. Two were faults of the checks themselves:
+
+- `FuzzDecodeOrigin` expected a version 2 record to encode as itself, although it encodes as version 1. The fuzzer needs a payload of one exact length to see that, and rarely finds it in 20,000 inputs. Such a record is now a seed.
+- The planted bug `proposal-is-acknowledged` also committed the leader's control batches. In 5 of 32 runs on two contended CPUs, the test then failed in its set-up, which is no detection. The bug now starts after the set-up, and was detected in 40 of 40 runs.
+
+The reservations assumed the speed of the machine that recorded the costs. On one that is 40% slower, a headroom of 1.6 is 1.14. The runner now multiplies the reservations of real-time jobs by the slowdown that it measures:
+the finished jobs' CPU time over their recorded CPU time, and the time that the hypervisor withheld in the last 20 s. Repeating a failed check was not an option, because it would hide real faults.
+The output of three failures was lost in the middle of the log, so the runner now repeats the start of each failure at the end.
+
+A profile of four small cases shows where their CPU time goes: 95% is in the members, of which 17% is the first touch of their heaps, and most of the rest is timers and heartbeats of idle clusters. Python takes 4%.

@@ -19,6 +19,7 @@ const (
 // runJobs runs jobs on cpus, and calls report with each result as it arrives. It starts no further job once ctx has ended.
 func runJobs(ctx context.Context, jobs []Job, cpus []int, memoryGiB float64, report func(Result)) {
 	q, completions := newQueue(jobs, cpus, memoryGiB), make(chan func())
+	var meter slowdownMeter
 	for {
 		for ctx.Err() == nil {
 			job, set := q.startNextJob()
@@ -29,6 +30,9 @@ func runJobs(ctx context.Context, jobs []Job, cpus []int, memoryGiB float64, rep
 				result := runCommand(ctx, job.Name, job.Command, set.cpus)
 				completions <- func() {
 					q.finishJob(job, set)
+					meter.recordJob(job.Cost, result.Cost)
+					meter.recordCPUTimes(time.Now(), readCPUTimes())
+					q.slowdown = meter.computeSlowdown()
 					report(result)
 				}
 			}()

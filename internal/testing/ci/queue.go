@@ -29,10 +29,14 @@ type queue struct {
 	sets          []*cpuSet
 	runningCount  int
 	freeMemoryGiB float64
+	// reservations has the reserved CPUs of each running job by its name.
+	reservations map[string]float64
+	// slowdown is how many times longer the same work takes here than on the machine that recorded the costs. It is at least 1.
+	slowdown float64
 }
 
 func newQueue(jobs []Job, cpus []int, memoryGiB float64) *queue {
-	q := &queue{pending: slices.Clone(jobs), freeMemoryGiB: memoryGiB}
+	q := &queue{pending: slices.Clone(jobs), freeMemoryGiB: memoryGiB, reservations: map[string]float64{}, slowdown: 1}
 	slices.SortStableFunc(q.pending, func(a, b Job) int {
 		return cmp.Or(cmp.Compare(b.Class/ClassExclusive, a.Class/ClassExclusive), cmp.Compare(b.Cost.WallTime, a.Cost.WallTime))
 	})
@@ -43,20 +47,20 @@ func newQueue(jobs []Job, cpus []int, memoryGiB float64) *queue {
 	return q
 }
 
-func (s *cpuSet) computeReservation(job Job) float64 {
+func (q *queue) computeReservation(job Job, s *cpuSet) float64 {
 	meanCPUs := job.Cost.CPUTime.Seconds() / max(job.Cost.WallTime.Seconds(), 1)
 	switch job.Class {
 	case ClassCompute:
 		return min(max(meanCPUs, 1), float64(len(s.cpus)))
 	case ClassRealTime:
-		return min(max(realTimeHeadroom*meanCPUs, minRealTimeCPUs, job.MinCPUs), float64(len(s.cpus)))
+		return min(q.slowdown*max(realTimeHeadroom*meanCPUs, minRealTimeCPUs, job.MinCPUs), float64(len(s.cpus)))
 	default:
 		return float64(len(s.cpus))
 	}
 }
 
-func (s *cpuSet) hasCapacityFor(job Job) bool {
-	return s.jobCount == 0 || s.class == job.Class && s.reservedCPUs+s.computeReservation(job) <= float64(len(s.cpus))
+func (q *queue) hasCapacity(job Job, s *cpuSet) bool {
+	return s.jobCount == 0 || s.class == job.Class && s.reservedCPUs+q.computeReservation(job, s) <= float64(len(s.cpus))
 }
 
 // startNextJob reserves a set for the first pending job that fits. The set is nil if none does.
@@ -69,13 +73,13 @@ func (q *queue) startNextJob() (Job, *cpuSet) {
 		var chosen *cpuSet
 		for _, set := range q.sets {
 			// An empty set is the last choice, because it is the only one that can change its class.
-			if set.hasCapacityFor(job) && (chosen == nil || chosen.jobCount == 0) {
+			if q.hasCapacity(job, set) && (chosen == nil || chosen.jobCount == 0) {
 				chosen = set
 			}
 		}
 		if chosen != nil {
 			q.pending = slices.Delete(q.pending, index, index+1)
-			chosen.class = job.Class
+			chosen.class, q.reservations[job.Name] = job.Class, q.computeReservation(job, chosen)
 			q.changeReservation(job, chosen, 1)
 			return job, chosen
 		}
@@ -87,7 +91,7 @@ func (q *queue) finishJob(job Job, set *cpuSet) { q.changeReservation(job, set, 
 
 func (q *queue) changeReservation(job Job, set *cpuSet, sign int) {
 	set.jobCount += sign
-	set.reservedCPUs += float64(sign) * set.computeReservation(job)
+	set.reservedCPUs += float64(sign) * q.reservations[job.Name]
 	q.runningCount += sign
 	q.freeMemoryGiB -= float64(sign) * job.MemoryGiB
 }

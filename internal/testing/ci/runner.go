@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +19,11 @@ import (
 
 // maxPrintedBytes bounds the end of a failed job's output that is printed. Its log file has all of it.
 const maxPrintedBytes = 12 << 10
+
+// maxSummaryLength is in characters.
+const maxSummaryLength = 500
+
+var failurePattern = regexp.MustCompile(`FAIL|SETUP ERROR|WARNING: DATA RACE|panic:`)
 
 // Runner runs builds and checks on the CPUs and the free memory of this process, and prints their results.
 type Runner struct {
@@ -80,19 +86,31 @@ func (r *Runner) RunChecks(ctx context.Context, jobs []Job) (Costs, error) {
 	}
 	fmt.Fprintf(r.output, "built after %.0f s\n", time.Since(r.startTime).Seconds())
 	var logError error
+	var failureSummary string
 	runJobs(ctx, jobs, r.cpus, r.memoryGiB, func(result Result) {
 		logError = errors.Join(logError, r.printResult(result))
 		if result.Err != nil {
 			failedNames = append(failedNames, result.Name)
+			failureSummary += summarizeFailure(result)
 		} else {
 			costs[result.Name] = result.Cost
 		}
 	})
-	fmt.Fprintf(r.output, "finished after %.0f s\n%d passed, %d failed\n", time.Since(r.startTime).Seconds(), len(costs), len(failedNames))
+	fmt.Fprintf(r.output, "%sfinished after %.0f s\n%d passed, %d failed\n",
+		failureSummary, time.Since(r.startTime).Seconds(), len(costs), len(failedNames))
 	if len(failedNames) > 0 {
 		return costs, fmt.Errorf("these checks failed: %s", strings.Join(failedNames, " "))
 	}
 	return costs, errors.Join(logError, context.Cause(ctx))
+}
+
+// summarizeFailure returns the start of a job's output from its first failure, for the end of a run's output.
+func summarizeFailure(result Result) string {
+	start := 0
+	if match := failurePattern.FindIndex(result.Output); match != nil {
+		start = match[0]
+	}
+	return fmt.Sprintf("failed: %s: %.*s\n", result.Name, maxSummaryLength, result.Output[start:])
 }
 
 func (r *Runner) printResult(result Result) error {

@@ -69,8 +69,8 @@ func TestPlantedBugs(t *testing.T) {
 	checkPlantedRestoreBugs(t)
 	for _, bug := range plantedDriverBugs {
 		runWithMutant(t, bug.plantedBug, "e2e", func(t *testing.T, binaryPath string) {
-			if !hasFailedWithViolation(runMutant(t, binaryPath, "-test.run=^"+bug.testName+"$")) {
-				t.Fatalf("%s reported no violation of P1 to P5", bug.testName)
+			if output := runMutant(t, binaryPath, "-test.run=^"+bug.testName+"$"); !hasFailedWithViolation(output) {
+				t.Fatalf("%s reported no violation of P1 to P5:\n%.4000s", bug.testName, output)
 			}
 		})
 	}
