@@ -23,6 +23,13 @@ type guardedStore struct {
 	checkAcceptance func() error
 }
 
+func (g guardedStore) DeleteObject(ctx context.Context, key string) error {
+	if err := g.checkAcceptance(); err != nil {
+		return err
+	}
+	return g.Store.DeleteObject(ctx, key)
+}
+
 func (g guardedStore) PutObject(ctx context.Context, key string, contents objectstore.Contents) error {
 	if err := g.checkAcceptance(); err != nil {
 		return err

@@ -77,6 +77,20 @@ func (m *memoryStore) ListKeys(_ context.Context, directory string, visit func(s
 	return nil
 }
 
+func (m *memoryStore) ListDirectories(context.Context) (names []string, _ error) {
+	for key := range m.objects.Range {
+		if name, _, isDirectory := strings.Cut(key.(string), "/"); isDirectory && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+func (m *memoryStore) DeleteObject(_ context.Context, key string) error {
+	m.objects.Delete(key)
+	return nil
+}
+
 // buildArchive stores log in objects of batchCount batches.
 func buildArchive(t testing.TB, log []event.Batch, batchCount int) (store *memoryStore, catalog Catalog, objects []Reference) {
 	store = &memoryStore{}

@@ -2,26 +2,15 @@ package cursor
 
 import (
 	"context"
-	"regexp"
-	"strconv"
 	"strings"
 
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
-var partitionCursorName = regexp.MustCompile(`^(.+)@([^@:]+):(0|[1-9][0-9]{0,8})$`)
-
-// ParseName splits GROUP@TOPIC:PARTITION, the name of a Kafka group's offset. Any other name is
-// its own group, with the whole log as its topic.
+// ParseName is logstate.ParseCursorName.
 func ParseName(name string) (group, topic string, partition int32) {
-	parts := partitionCursorName.FindStringSubmatch(name)
-	if parts == nil || parts[2] == event.WholeLogTopic || event.ValidateTopic(parts[2]) != nil {
-		return name, event.WholeLogTopic, 0
-	}
-	index, _ := strconv.Atoi(parts[3]) // It has at most nine digits.
-	return parts[1], parts[2], int32(index)
+	return logstate.ParseCursorName(name)
 }
 
 // IsInGroup reports whether the cursor with name holds an offset of group.

@@ -38,6 +38,8 @@ type Machine struct {
 	featureLevel wire.FeatureLevel
 	// topicEnds has the names of topics as its keys. It is empty below feature level 4.
 	topicEnds map[string]*topicEnds
+	// trim is the decoded entry of TrimKey.
+	trim Trim
 	// summary is reusable memory for Apply.
 	summary event.PartitionSummary
 }
@@ -125,10 +127,14 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		return verdictConditionFailed
 	case modificationIndex > record.Ticket.BaseIndex:
 		return verdictSuperseded
+	case record.Key == TrimKey && !m.permitsTrim(record.Value):
+		return verdictConditionFailed
 	}
 	switch stored := m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.logPosition.Index}, !exists && record.Value != nil); {
 	case stored != verdictApplied:
 		return stored
+	case record.Key == TrimKey:
+		m.applyTrim()
 	case !exists:
 		m.startCountingCreated(record.Key)
 	case record.Value == nil && strings.HasPrefix(record.Key, TopicPrefix):

@@ -55,9 +55,10 @@ func (f EndFinder) callLeader(ctx context.Context, names []string) (results []se
 		return nil, err
 	}
 	decoder := wire.NewDecoder(reply)
-	logEnd := event.Offset(decoder.ReadUvarint())
-	for range names {
+	logEnd, logStart := event.Offset(decoder.ReadUvarint()), event.Offset(decoder.ReadUvarint())
+	for i := range names {
 		results = append(results, decodeTopicEnds(decoder, logEnd))
+		results[i].LogStart = logStart
 	}
 	return results, decoder.Finish()
 }
@@ -78,6 +79,7 @@ func (s Server) servePartitionEnds(ctx context.Context, decoder *wire.Decoder) (
 	return s.encodeAtCommit(ctx, commit, func(machine *Machine) []byte {
 		var reply wire.Encoder
 		reply.PutUvarint(uint64(machine.LogPosition().EndOffset))
+		reply.PutUvarint(uint64(machine.trim.Last.EndOffset))
 		for _, name := range names {
 			encodeTopicEnds(&reply, machine.GetTopicEnds(name))
 		}

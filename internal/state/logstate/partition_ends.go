@@ -92,7 +92,7 @@ func (m *Machine) restartCounts(batch event.Batch) {
 
 // GetTopicEnds returns a result that is valid until the next Apply. It counts no event of a topic that is not registered.
 func (m *Machine) GetTopicEnds(name string) service.TopicEnds {
-	result := service.TopicEnds{LogEnd: m.logPosition.EndOffset, CountedFrom: m.logPosition.EndOffset}
+	result := service.TopicEnds{LogStart: m.trim.Last.EndOffset, LogEnd: m.logPosition.EndOffset, CountedFrom: m.logPosition.EndOffset}
 	if ends := m.topicEnds[name]; ends != nil {
 		result.CountedFrom, result.Partitions = ends.countedFrom, ends.partitions
 	}
@@ -101,20 +101,23 @@ func (m *Machine) GetTopicEnds(name string) service.TopicEnds {
 
 // encodeTopicEnds writes:
 //
-//	counted from uvarint | partition count uvarint, or 0 | (event count uvarint | end offset uvarint)...
+//	counted from uvarint | partition count uvarint, or 0 | (event count uvarint | end offset uvarint | start offset uvarint)...
 func encodeTopicEnds(encoder *wire.Encoder, ends service.TopicEnds) {
 	encoder.PutUvarint(uint64(ends.CountedFrom))
 	encoder.PutUvarint(uint64(len(ends.Partitions)))
 	for _, current := range ends.Partitions {
 		encoder.PutUvarint(current.EventCount)
 		encoder.PutUvarint(uint64(current.EndOffset))
+		encoder.PutUvarint(uint64(current.StartOffset))
 	}
 }
 
 func decodeTopicEnds(decoder *wire.Decoder, logEnd event.Offset) service.TopicEnds {
 	ends := service.TopicEnds{LogEnd: logEnd, CountedFrom: event.Offset(decoder.ReadUvarint())}
 	for range min(decoder.ReadCount(), event.MaxPartitionCount) {
-		ends.Partitions = append(ends.Partitions, service.PartitionEnd{EventCount: decoder.ReadUvarint(), EndOffset: event.Offset(decoder.ReadUvarint())})
+		ends.Partitions = append(ends.Partitions, service.PartitionEnd{
+			EventCount: decoder.ReadUvarint(), EndOffset: event.Offset(decoder.ReadUvarint()), StartOffset: event.Offset(decoder.ReadUvarint()),
+		})
 	}
 	return ends
 }

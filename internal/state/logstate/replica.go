@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -56,6 +57,8 @@ type Replica struct {
 	snapshotSource snapshotSource
 	// partitionCounts caches FindPartitionCount for machine.
 	partitionCounts sync.Map
+	// trim is that of machine.
+	trim atomic.Pointer[Trim]
 
 	mutex   sync.Mutex
 	machine *Machine
@@ -72,6 +75,7 @@ func OpenReplica(config Config) *Replica {
 	if r.machine, err = ReadCheckpoint(config.FS, config.DataDirectory, config.GetClusterID()); err != nil {
 		r.discardStateLocked(err)
 	}
+	r.publishTrimLocked()
 	return r
 }
 
@@ -163,6 +167,7 @@ func (r *Replica) applyBatches(machine *Machine, batches []event.Batch) (isIntac
 	defer r.changed.Notify()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	defer r.publishTrimLocked()
 	for i := 0; i < len(batches) && machine == r.machine; i++ {
 		if batches[i].FeatureLevel() > machine.FeatureLevel() {
 			r.replayBytes += checkpointReplayBytes // An older binary checks the checkpoint, and not the whole log.
@@ -184,6 +189,7 @@ func (r *Replica) discardStateLocked(cause error) {
 func (r *Replica) replaceMachineLocked(machine *Machine) {
 	r.machine, r.replayBytes = machine, r.replayBytes+checkpointReplayBytes
 	r.partitionCounts.Clear()
+	r.publishTrimLocked()
 	r.cancelRead()
 }
 

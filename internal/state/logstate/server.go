@@ -26,7 +26,7 @@ import (
 //	operationSnapshotPart u8 | log position | byte offset uvarint
 //	                                        up to snapshotPartBytes of that snapshot (feature level 4)
 //	operationFindPartitionEnds u8 | topic bytes...
-//	                                        log end uvarint | topic ends... (wire version 4)
+//	                                        log end uvarint | log start uvarint | topic ends... (wire version 4)
 const (
 	operationWrite uint8 = iota + 1
 	operationGet

@@ -56,6 +56,7 @@ func Decode(snapshot []byte) (*Machine, error) {
 		}
 		m.results.add(nonce, decoded)
 	}
+	m.trim = FindTrim(m.entries[TrimKey])
 	m.decodeAllTopicEnds(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err

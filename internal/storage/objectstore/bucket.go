@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -130,4 +131,20 @@ func (b bucketStore) listKeysOnce(ctx context.Context, options minio.ListObjects
 		}
 	}
 	return lastKey, context.Cause(ctx) // The iterator ends silently when ctx does, and a partial list must not pass for the whole.
+}
+
+func (b bucketStore) ListDirectories(ctx context.Context) (names []string, _ error) {
+	_, err := b.listKeysOnce(ctx, minio.ListObjectsOptions{Prefix: b.prefix}, func(key string) {
+		if name, _, isDirectory := strings.Cut(key, "/"); isDirectory && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	})
+	return names, explainError(err)
+}
+
+func (b bucketStore) DeleteObject(ctx context.Context, key string) error {
+	if err := b.client.RemoveObject(ctx, b.bucket, b.prefix+key, minio.RemoveObjectOptions{}); err != nil {
+		return fmt.Errorf("delete %s, which needs s3:DeleteObject: %w", key, err)
+	}
+	return nil
 }

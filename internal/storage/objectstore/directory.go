@@ -145,3 +145,23 @@ func (d directoryStore) walkKeys(ctx context.Context, directory string, visit fu
 		return ctx.Err()
 	})
 }
+
+func (d directoryStore) ListDirectories(context.Context) (names []string, _ error) {
+	entries, err := os.ReadDir(d.root + "/")
+	for _, entry := range entries {
+		if entry.IsDir() || entry.Type() == fs.ModeSymlink {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (d directoryStore) DeleteObject(_ context.Context, key string) error {
+	objectPath := filepath.Join(d.root, key)
+	if err := os.Remove(objectPath); errors.Is(err, fs.ErrNotExist) {
+		return d.checkRoot()
+	} else if err != nil {
+		return err
+	}
+	return vfs.OS.SyncDirectory(filepath.Dir(objectPath))
+}

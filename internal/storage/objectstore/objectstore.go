@@ -61,6 +61,10 @@ type Store interface {
 	DropCache(key string) error
 	// ListKeys calls visit for every key below directory, which is "" for all keys.
 	ListKeys(ctx context.Context, directory string, visit func(key string)) error
+	// ListDirectories returns the first elements of the keys that have several. It may include an empty directory.
+	ListDirectories(ctx context.Context) ([]string, error)
+	// DeleteObject also succeeds for a missing object.
+	DeleteObject(ctx context.Context, key string) error
 	// String names the location, without credentials.
 	String() string
 }
