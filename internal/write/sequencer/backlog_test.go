@@ -16,14 +16,14 @@ func TestProbesOfBacklogStayValidWithinMaxBacklogIDs(t *testing.T) {
 	s.SetIndexedOffset(probeOffset)
 	var receipt event.Receipt
 	commitRequest := func(number int) (needsLookup bool) {
-		s.Submit(0, &Request{
+		s.Submit(0, []Request{{
 			Append: event.Append{RequestID: strconv.Itoa(number), EventCount: 1}, Deadline: deadline, AbsentBefore: probeOffset,
-			Callback: func(actual event.Receipt, _ error) { receipt = actual },
-		})
+			Address: newAddress(func(actual event.Receipt, _ error) { receipt = actual }),
+		}})
 		s.NextBatch(0, 0)
-		s.Commit(event.LogPosition{Index: s.lastIndex})
+		s.Commit(0, event.LogPosition{Index: s.lastIndex})
 		s.SetIndexedOffset(s.endOffset)
-		s.TakeReplies().Deliver()
+		s.TakeReplies().Deliver(0)
 		_, _, needsLookup = s.NextLookup()
 		return needsLookup
 	}

@@ -99,8 +99,9 @@ func TestRandomSchedulesKeepChainOrder(t *testing.T) {
 		prepareCopy := func(sequence uint64) *call {
 			prepared := r.prepareChain(requestIDs...)[sequence]
 			prepared.request.ChainPosition.RaiseSettledCount(settledCount)
-			recordReply := prepared.request.Callback
-			prepared.request.Callback = func(receipt event.Receipt, err error) {
+			receiver := prepared.request.Receiver.(*callbackReceiver)
+			recordReply := receiver.callback
+			receiver.callback = func(receipt event.Receipt, err error) {
 				if recordReply(receipt, err); err == nil {
 					settledCount = max(settledCount, sequence+1)
 				}

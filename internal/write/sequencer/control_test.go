@@ -25,7 +25,7 @@ func TestControlBatchesIgnoreFullStorageAndAreNotPipelined(t *testing.T) {
 	leader.SetAdmission(AdmissionStorageFull)
 	addAndExpect(2)
 	addAndExpect(0)
-	leader.Commit(event.LogPosition{Index: 2, Term: 1})
+	leader.Commit(0, event.LogPosition{Index: 2, Term: 1})
 	addAndExpect(2)
 	oversized := event.ControlRecord{StateWrite: event.StateWrite{Value: make([]byte, maxQueuedControlBytes)}}
 	if err := queue.Add(oversized); !errors.Is(err, problem.Overloaded) {

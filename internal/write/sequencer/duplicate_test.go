@@ -98,7 +98,7 @@ func TestStepDownSeparatesUnknownFromNotLeader(t *testing.T) {
 	conflict := h.submitCall(h.prepareCall(newAppend("x", "", "other"), testTimeout))
 	unresolved, held := h.submitAppend("old", ""), h.submitAppend("y", "missing")
 	rejected := h.prepareCall(newAppend("z", "", "z"), testTimeout)
-	h.Submit(h.now, new(rejected.request))
+	h.Submit(h.now, []Request{rejected.request})
 	h.NextBatch(h.now, 0)
 	h.StepDown(1)
 	late := h.submitAppend("late", "")

@@ -34,9 +34,29 @@ func TestOnlyCommittedAppendsAreRecorded(t *testing.T) {
 	h.submitAppend("committed", "")
 	logPosition := h.getLogLogPosition()
 	h.submitAppend("uncommitted", "")
-	h.Commit(logPosition)
+	h.Commit(h.now, logPosition)
 	h.StepDown(0)
 	if expected := h.searchLog("committed", logPosition.EndOffset).Original; len(recorded) != 1 || recorded["committed"] != expected {
 		t.Errorf("recorded %+v, expected only %+v", recorded, expected)
+	}
+}
+
+func TestDistantVotersLeaveTimeToConfirmAMissingPredecessor(t *testing.T) {
+	for roundTrip, margin := range map[time.Duration]time.Duration{
+		time.Millisecond: maxOrderMargin, 300 * time.Millisecond: 600 * time.Millisecond, 2 * time.Second: testTimeout / 2,
+	} {
+		h := newHarness(t, GetDefaultLimits())
+		h.submitAppend("first", "")
+		h.advanceTime(roundTrip)
+		h.commitAll()
+		held := h.submitAppend("payment", "order")
+		h.finishLookups()
+		h.advanceTime(testTimeout - margin - time.Millisecond)
+		h.requireUnanswered(held)
+		h.advanceTime(time.Millisecond)
+		h.requireError(problem.PredecessorMissing, held)
+		if timeout := h.GetConfirmationTimeout(); timeout <= roundTrip {
+			t.Errorf("the confirmation timeout is %v, expected more than the round trip of %v", timeout, roundTrip)
+		}
 	}
 }

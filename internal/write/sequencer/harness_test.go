@@ -26,6 +26,28 @@ type call struct {
 	err        error
 }
 
+// callbackReceiver is the Receiver of one request.
+type callbackReceiver struct {
+	callback      func(event.Receipt, error)
+	deferralCount int
+}
+
+func newAddress(callback func(event.Receipt, error)) Address {
+	return Address{Receiver: &callbackReceiver{callback: callback}, Cost: 1}
+}
+
+func (r *callbackReceiver) ReceiveReplies(_ clock.Instant, replies Replies, _ *DeliveryBuffers) {
+	for _, reply := range replies {
+		if reply.IsDeferred {
+			r.deferralCount++
+		} else {
+			r.callback(reply.Receipt, reply.Err)
+		}
+	}
+}
+
+func (r *callbackReceiver) FlushReplies() {}
+
 // harness is a leader's log and a naive index around a Sequencer.
 type harness struct {
 	*Sequencer
@@ -85,18 +107,18 @@ func (h *harness) searchLog(requestID string, endOffset event.Offset) dedup.Resu
 // prepareCall probes the index now, for a Submit at any later time.
 func (h *harness) prepareCall(request event.Append, timeout time.Duration) *call {
 	prepared := &call{request: Request{Append: request, Deadline: h.now.Add(timeout), AbsentBefore: h.searchLog(request.RequestID, h.indexedOffset).AbsentBefore}}
-	prepared.request.Callback = func(receipt event.Receipt, err error) {
+	prepared.request.Address = newAddress(func(receipt event.Receipt, err error) {
 		if prepared.isAnswered {
 			h.t.Fatalf("%s got a second reply", request.RequestID)
 		}
 		prepared.isAnswered, prepared.receipt, prepared.err = true, receipt, err
-	}
+	})
 	return prepared
 }
 
 func (h *harness) submitCall(prepared *call) *call {
 	prepared.request.ContentDigest = dedup.ComputeDigest(prepared.request.Append.Payload)
-	h.Submit(h.now, new(prepared.request))
+	h.Submit(h.now, []Request{prepared.request})
 	h.drainOutputs()
 	return prepared
 }
@@ -118,7 +140,7 @@ func (h *harness) drainOutputs() {
 	for requestID, _, exists := h.NextLookup(); exists; requestID, _, exists = h.NextLookup() {
 		h.openLookups = append(h.openLookups, requestID)
 	}
-	h.TakeReplies().Deliver()
+	h.TakeReplies().Deliver(h.now)
 }
 
 func (h *harness) finishLookup(requestID string, result dedup.Result, err error) {
@@ -140,7 +162,7 @@ func (h *harness) finishLookups() {
 
 func (h *harness) commitThrough(logPosition event.LogPosition) {
 	h.committed = logPosition
-	h.Commit(logPosition)
+	h.Commit(h.now, logPosition)
 	h.drainOutputs()
 }
 

@@ -66,14 +66,14 @@ func simulateLoad(scenario loadScenario) (result loadResult) {
 	random, s := rand.New(rand.NewPCG(1, 2)), New(scenario.limits, event.LogPosition{Index: 1, Term: 1})
 	for number := 0; now.Sub(0) < scenario.duration; number++ {
 		if len(commits) > 0 && commits[0].instant <= nextArrival {
-			s.Commit(commits[0].logPosition)
+			s.Commit(commits[0].instant, commits[0].logPosition)
 			s.SetIndexedOffset(commits[0].logPosition.EndOffset)
 			now, commits = commits[0].instant, commits[1:]
 		} else {
 			now, nextArrival = nextArrival, nextArrival.Add(time.Duration(random.ExpFloat64()*1e9/scenario.appendsPerSecond))
 			start := now
 			request := Request{Append: event.Append{RequestID: strconv.Itoa(number), EventCount: 1}, Deadline: now.Add(scenario.timeout), AbsentBefore: s.ids.indexedOffset}
-			request.Callback = func(_ event.Receipt, err error) {
+			request.Address = newAddress(func(_ event.Receipt, err error) {
 				switch {
 				case err == nil:
 					result.latencies = append(result.latencies, now.Sub(start))
@@ -82,15 +82,15 @@ func simulateLoad(scenario loadScenario) (result loadResult) {
 				default:
 					result.failedCount++
 				}
-			}
-			s.Submit(now, new(request))
+			})
+			s.Submit(now, []Request{request})
 		}
 		for batch := s.NextBatch(now, 0); batch != nil; batch = s.NextBatch(now, 0) {
 			busyUntil = max(busyUntil, now).Add(time.Duration(len(batch.Appends)) * scenario.appendCost)
 			commits = append(commits, scheduledCommit{instant: busyUntil.Add(scenario.commitLatency), logPosition: event.LogPosition{Index: s.lastIndex, EndOffset: s.endOffset}})
 			result.batchCount++
 		}
-		s.TakeReplies().Deliver()
+		s.TakeReplies().Deliver(0)
 	}
 	slices.Sort(result.latencies)
 	return result

@@ -9,7 +9,7 @@ import (
 // in parallel and finish in any order, each with one call to CompleteLookup. chainID names the sender.
 func (s *Sequencer) NextLookup() (requestID string, chainID uint64, exists bool) {
 	queue := &s.lookups
-	for queue.queuedCount > 0 && queue.inflightCount < s.limits.MaxInflightLookups && s.ids.isLogCovered() {
+	for queue.getCount() > 0 && queue.inflightCount < s.limits.MaxInflightLookups && s.ids.isLogCovered() {
 		state, chainID := queue.takeNext()
 		if hasAttempts := state.referenceCount > 1; hasAttempts {
 			queue.inflightCount++

@@ -1,17 +1,17 @@
 package sequencer
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+)
 
 // lookupQueue holds the unresolved request IDs that the driver has not taken yet. Chains are
 // served round-robin, so a resent backlog delays only its own lookups. The appends without a
 // chain have many senders, and together get every second lookup.
 type lookupQueue struct {
-	unchained []*idState
-	// byChainID has no empty value, and chainIDs holds its keys in the order of service.
-	byChainID       map[uint64][]*idState
-	chainIDs        []uint64
-	isUnchainedNext bool
-	queuedCount     int
+	chained, unchained chain.FairQueue[*idState]
+	isUnchainedNext    bool
 	// inflightCount omits the deferred lookups.
 	inflightCount int
 }
@@ -23,51 +23,29 @@ func (q *lookupQueue) addIfUnresolved(state *idState, chainID uint64) {
 	// A lookup may outlast the block that the request ID aliases.
 	state.isLookupPending, state.requestID = true, strings.Clone(state.requestID)
 	state.referenceCount++
-	q.queuedCount++
 	if chainID == 0 {
-		q.unchained = append(q.unchained, state)
-		return
-	}
-	if q.byChainID == nil {
-		q.byChainID = map[uint64][]*idState{}
-	}
-	queued := q.byChainID[chainID]
-	if q.byChainID[chainID] = append(queued, state); len(queued) == 0 {
-		q.chainIDs = append(q.chainIDs, chainID)
+		q.unchained.Add(0, state)
+	} else {
+		q.chained.Add(chainID, state)
 	}
 }
 
-// takeNext requires queuedCount > 0.
+func (q *lookupQueue) getCount() int { return q.chained.GetCount() + q.unchained.GetCount() }
+
+// takeNext requires getCount() > 0.
 func (q *lookupQueue) takeNext() (state *idState, chainID uint64) {
-	q.queuedCount--
-	if q.isUnchainedNext = !q.isUnchainedNext; len(q.chainIDs) == 0 || q.isUnchainedNext && len(q.unchained) > 0 {
-		return takeFirst(&q.unchained), 0
+	queue := &q.chained
+	q.isUnchainedNext = !q.isUnchainedNext
+	if q.chained.GetCount() == 0 || q.isUnchainedNext && q.unchained.GetCount() > 0 {
+		queue = &q.unchained
 	}
-	chainID = takeFirst(&q.chainIDs)
-	queued := q.byChainID[chainID]
-	state = takeFirst(&queued)
-	if len(queued) == 0 {
-		delete(q.byChainID, chainID)
-	} else {
-		q.byChainID[chainID], q.chainIDs = queued, append(q.chainIDs, chainID)
-	}
+	queue.TakeTurn(func(takenChainID uint64, taken *idState) bool {
+		state, chainID = taken, takenChainID
+		return false
+	})
 	return state, chainID
 }
 
 // getByteCount counts toward Limits.MaxPendingBytes, because queued lookups outlive their
 // expired attempts while the index rebuilds or its disk hangs.
-func (q *lookupQueue) getByteCount() int { return q.queuedCount * attemptOverheadBytes }
-
-// trimCapacity acts only on an empty queue, whose slices' capacities omit the taken elements.
-func (q *lookupQueue) trimCapacity() {
-	if q.queuedCount == 0 {
-		q.unchained, q.byChainID, q.chainIDs = nil, nil, nil
-	}
-}
-
-func takeFirst[Element any](queue *[]Element) Element {
-	first := (*queue)[0]
-	clear((*queue)[:1])
-	*queue = (*queue)[1:]
-	return first
-}
+func (q *lookupQueue) getByteCount() int { return q.getCount() * attemptOverheadBytes }

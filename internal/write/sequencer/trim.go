@@ -12,7 +12,6 @@ func (s *Sequencer) TrimQueues() {
 	s.pending.free, s.ids.free = nil, nil
 	s.ids.states.trimCapacity()
 	s.ids.committed.trimCapacity()
-	s.lookups.trimCapacity()
 }
 
 func getPowerOfTwoAbove(count int) int { return 1 << bits.Len(uint(count)) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
 var errBatchQueueFull = fmt.Errorf("%d lookups are waiting to read the log", maxQueuedBatchJobs)
@@ -32,10 +33,8 @@ type batchQueue struct {
 	// buckets has no empty value.
 	buckets  map[event.Offset][]batchJob
 	jobCount int
-	// chainIDs holds the keys of bucketNumbers. Both are in the order of service, and may name
-	// buckets whose jobs have been taken. isListed is the set of bucketNumbers' entries.
-	chainIDs      []uint64
-	bucketNumbers map[uint64][]event.Offset
+	// bucketNumbers may name buckets whose jobs have been taken. isListed is the set of its entries.
+	bucketNumbers chain.FairQueue[event.Offset]
 	isListed      map[chainBucket]bool
 }
 
@@ -47,50 +46,36 @@ func (q *batchQueue) addJob(job batchJob) error {
 		return errBatchQueueFull
 	}
 	if q.buckets == nil {
-		q.buckets, q.bucketNumbers, q.isListed = map[event.Offset][]batchJob{}, map[uint64][]event.Offset{}, map[chainBucket]bool{}
+		q.buckets, q.isListed = map[event.Offset][]batchJob{}, map[chainBucket]bool{}
 	}
 	number := job.offset / offsetsPerBucket
 	q.buckets[number] = append(q.buckets[number], job)
 	q.jobCount++
 	if key := (chainBucket{job.chainID, number}); !q.isListed[key] {
-		if len(q.bucketNumbers[job.chainID]) == 0 {
-			q.chainIDs = append(q.chainIDs, job.chainID)
-		}
-		q.isListed[key], q.bucketNumbers[job.chainID] = true, append(q.bucketNumbers[job.chainID], number)
+		q.isListed[key] = true
+		q.bucketNumbers.Add(job.chainID, number)
 	}
 	return nil
 }
 
 // takeNextBucket removes all jobs of the next chain's oldest bucket. It returns nil if the queue is empty.
-func (q *batchQueue) takeNextBucket() []batchJob {
+func (q *batchQueue) takeNextBucket() (taken []batchJob) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for q.jobCount > 0 {
-		chainID := q.chainIDs[0]
-		jobs := q.takeBucketOfChainLocked(chainID)
-		if q.chainIDs = q.chainIDs[1:]; len(q.bucketNumbers[chainID]) > 0 {
-			q.chainIDs = append(q.chainIDs, chainID)
-		} else {
-			delete(q.bucketNumbers, chainID)
-		}
-		if jobs != nil {
-			return jobs
-		}
+	for taken == nil && q.bucketNumbers.GetCount() > 0 {
+		q.bucketNumbers.TakeTurn(func(chainID uint64, number event.Offset) bool {
+			delete(q.isListed, chainBucket{chainID, number})
+			if jobs := q.buckets[number]; slices.ContainsFunc(jobs, func(job batchJob) bool { return job.chainID == chainID }) {
+				taken = jobs
+				q.shrinkBucketLocked(number, nil)
+			}
+			return taken == nil
+		})
 	}
-	q.buckets, q.chainIDs, q.bucketNumbers, q.isListed = nil, nil, nil, nil
-	return nil
-}
-
-func (q *batchQueue) takeBucketOfChainLocked(chainID uint64) []batchJob {
-	for _, number := range q.bucketNumbers[chainID] {
-		q.bucketNumbers[chainID] = q.bucketNumbers[chainID][1:]
-		delete(q.isListed, chainBucket{chainID, number})
-		if jobs := q.buckets[number]; slices.ContainsFunc(jobs, func(job batchJob) bool { return job.chainID == chainID }) {
-			q.shrinkBucketLocked(number, nil)
-			return jobs
-		}
+	if taken == nil {
+		q.buckets, q.isListed = nil, nil
 	}
-	return nil
+	return taken
 }
 
 // takeJobsInRange removes the jobs with firstOffset <= offset < endOffset.

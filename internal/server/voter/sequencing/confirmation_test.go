@@ -26,7 +26,7 @@ func TestMissingPredecessorNeedsConfirmedLeadership(t *testing.T) {
 				voter.runLocked(func() { voter.hasLostQuorum = test.hasLostQuorum })
 				result := voter.startAppend("payment", "order")
 				if test.isReelected {
-					time.Sleep(service.DefaultTimeout - refusalConfirmationTimeout/2)
+					time.Sleep(service.DefaultTimeout - 125*time.Millisecond)
 					voter.becomeLeader()
 				}
 				voter.requireError(result, test.expected)

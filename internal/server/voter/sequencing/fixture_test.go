@@ -15,9 +15,11 @@ import (
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/server/voter/node"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
+	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
 
 const testDirectory = "/data/index"
@@ -54,7 +56,6 @@ func (v *fakeVoter) startPipeline() {
 }
 
 func runPipeline(t testing.TB, config Config) (pipeline *Pipeline, stop func()) {
-	config.GroupReplies = func(deliver func()) { deliver() }
 	config.SelectTimestamp = func(_ clock.Instant, logTime event.Timestamp) event.Timestamp { return logTime + 1 }
 	if config.GetFeatureLevel == nil {
 		config.GetFeatureLevel = getMaxFeatureLevel
@@ -72,6 +73,29 @@ func runPipeline(t testing.TB, config Config) (pipeline *Pipeline, stop func()) 
 	})
 	t.Cleanup(stop)
 	return pipeline, stop
+}
+
+// callbackReceiver passes the results of its requests to a callback.
+type callbackReceiver struct{ callback service.AppendCallback }
+
+func (r *callbackReceiver) ReceiveReplies(_ clock.Instant, replies sequencer.Replies, _ *sequencer.DeliveryBuffers) {
+	for _, reply := range replies {
+		if !reply.IsDeferred {
+			r.callback(reply.Receipt, reply.Err)
+		}
+	}
+}
+
+func (r *callbackReceiver) FlushReplies() {}
+
+// AppendInChain submits a block with one append.
+func (p *Pipeline) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	address := sequencer.Address{Receiver: &callbackReceiver{callback}}
+	p.SubmitBlock([]sequencer.Request{{Append: request, ChainPosition: position, Deadline: clock.FromTime(deadline), Address: address}})
+}
+
+func (p *Pipeline) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
+	p.AppendInChain(request, chain.Position{}, deadline, callback)
 }
 
 func getMaxFeatureLevel() wire.FeatureLevel { return wire.MaxFeatureLevel }

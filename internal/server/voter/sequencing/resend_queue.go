@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
 // resendQueue holds the lookups of chains that resend a backlog, until their turn to search the
@@ -13,14 +14,11 @@ type resendQueue struct {
 
 	mutex        sync.Mutex
 	resendCounts map[uint64]int
-	// chainIDs holds the keys of jobs in the order of service. jobs has no empty value.
-	chainIDs []uint64
-	jobs     map[uint64][]lookupJob
-	jobCount int
+	jobs         chain.FairQueue[lookupJob]
 }
 
 func newResendQueue() *resendQueue {
-	return &resendQueue{wakeup: notify.NewSignal(), resendCounts: map[uint64]int{}, jobs: map[uint64][]lookupJob{}}
+	return &resendQueue{wakeup: notify.NewSignal(), resendCounts: map[uint64]int{}}
 }
 
 // recordSearch records whether a search for an append of chainID found an old one.
@@ -47,33 +45,19 @@ func (q *resendQueue) deferJob(job lookupJob) (isTaken bool) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.resendCounts[job.chainID] < minResendCount || q.jobCount >= maxQueuedBatchJobs {
+	if q.resendCounts[job.chainID] < minResendCount || q.jobs.GetCount() >= maxQueuedBatchJobs {
 		return false
 	}
 	job.reportDeferral()
 	job.reportDeferral = func() {}
-	if len(q.jobs[job.chainID]) == 0 {
-		q.chainIDs = append(q.chainIDs, job.chainID)
-	}
-	q.jobs[job.chainID], q.jobCount = append(q.jobs[job.chainID], job), q.jobCount+1
+	q.jobs.Add(job.chainID, job)
 	q.wakeup.Notify()
 	return true
 }
 
 // takeJobs returns up to resendStepJobs of the next chain.
-func (q *resendQueue) takeJobs() (taken []lookupJob) {
+func (q *resendQueue) takeJobs() []lookupJob {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.jobCount == 0 {
-		return nil
-	}
-	chainID := q.chainIDs[0]
-	jobs := q.jobs[chainID]
-	taken = jobs[:min(len(jobs), resendStepJobs)]
-	if q.chainIDs, q.jobCount = q.chainIDs[1:], q.jobCount-len(taken); len(taken) == len(jobs) {
-		delete(q.jobs, chainID)
-	} else {
-		q.chainIDs, q.jobs[chainID] = append(q.chainIDs, chainID), jobs[len(taken):]
-	}
-	return taken
+	return q.jobs.TakeElements(resendStepJobs)
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
 
@@ -14,9 +15,9 @@ type resultQueue struct {
 	wakeup notify.Signal
 
 	mutex sync.Mutex
-	// byChainID has no empty value. readyChainIDs holds the keys whose first result is complete.
-	byChainID     map[uint64][]*queuedResult
-	readyChainIDs []uint64
+	// byChainID holds each chain's results from its first incomplete one, and ready the earlier ones.
+	byChainID map[uint64][]*queuedResult
+	ready     chain.FairQueue[*queuedResult]
 }
 
 type queuedResult struct {
@@ -36,32 +37,29 @@ func (q *resultQueue) interceptResult(job *lookupJob) {
 	job.complete = func(result dedup.Result, err error) {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		if queued.result, queued.err, queued.isComplete = result, err, true; q.byChainID[chainID][0] == queued {
-			q.readyChainIDs = append(q.readyChainIDs, chainID)
-			q.wakeup.Notify()
-		}
+		queued.result, queued.err, queued.isComplete = result, err, true
+		q.releaseResultsLocked(chainID)
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.byChainID[chainID] = append(q.byChainID[chainID], queued)
 }
 
+func (q *resultQueue) releaseResultsLocked(chainID uint64) {
+	results := q.byChainID[chainID]
+	for ; len(results) > 0 && results[0].isComplete; results = results[1:] {
+		q.ready.Add(chainID, results[0])
+		q.wakeup.Notify()
+	}
+	q.byChainID[chainID] = results
+	if len(results) == 0 {
+		delete(q.byChainID, chainID)
+	}
+}
+
 // takeResults returns up to resendStepJobs complete results of the next chain.
-func (q *resultQueue) takeResults() (taken []*queuedResult) {
+func (q *resultQueue) takeResults() []*queuedResult {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.readyChainIDs) == 0 {
-		return nil
-	}
-	chainID := q.readyChainIDs[0]
-	results, count := q.byChainID[chainID], 0
-	for count < min(len(results), resendStepJobs) && results[count].isComplete {
-		count++
-	}
-	if q.readyChainIDs, q.byChainID[chainID] = q.readyChainIDs[1:], results[count:]; count == len(results) {
-		delete(q.byChainID, chainID)
-	} else if results[count].isComplete {
-		q.readyChainIDs = append(q.readyChainIDs, chainID)
-	}
-	return results[:count]
+	return q.ready.TakeElements(resendStepJobs)
 }
