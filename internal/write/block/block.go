@@ -43,6 +43,8 @@ type Block struct {
 	SendTime clock.Instant
 	// IsIndirect asks a voter to pass the appends on to the leader.
 	IsIndirect bool
+	// InFlightBytes is the credit that the sender uses, this block included, or 0.
+	InFlightBytes int
 	// Entries has a total GetCost of at most MaxBytes, or only one element.
 	Entries []Entry
 }

@@ -25,7 +25,7 @@ func newEntry(number int) Entry {
 }
 
 func newBlock(count int) *Block {
-	created := &Block{FirstID: 1 << 62, SendTime: 5}
+	created := &Block{FirstID: 1 << 62, SendTime: 5, InFlightBytes: 9}
 	for number := range count {
 		created.Entries = append(created.Entries, newEntry(number))
 	}

@@ -26,7 +26,7 @@ const (
 
 // Encoder holds reusable memory. The zero value is ready to use. A block is:
 //
-//	first ID u64 | send time u64 | indirect bool | entry count uvarint | entry... | chunk...
+//	first ID u64 | send time u64 | indirect bool | bytes in flight uvarint | entry count uvarint | entry... | chunk...
 //	entry  flags u8 | request ID bytes | event count uvarint | payload length uvarint | after bytes | chain.Position |
 //	       condition bytes | writer bytes | timeout µs uvarint | origin gateway bytes, and ID u64 unless those are empty
 //	chunk  entry count uvarint | frame length uvarint | one Zstandard frame, or with length 0 the payloads themselves
@@ -38,6 +38,7 @@ func (e *Encoder) Encode(encoder *wire.Encoder, block *Block, mayCompress bool) 
 	encoder.PutUint64(uint64(block.FirstID))
 	encoder.PutUint64(uint64(block.SendTime))
 	encoder.PutBool(block.IsIndirect)
+	encoder.PutUvarint(uint64(block.InFlightBytes))
 	encoder.PutUvarint(uint64(len(block.Entries)))
 	previous := new(Entry)
 	for i := range block.Entries {
@@ -145,6 +146,7 @@ type Decoder struct{ payloadLengths []int }
 func (d *Decoder) Decode(encoded []byte, block *Block) error {
 	decoder := wire.NewDecoder(encoded)
 	block.FirstID, block.SendTime, block.IsIndirect = ID(decoder.ReadUint64()), clock.Instant(decoder.ReadUint64()), decoder.ReadBool()
+	block.InFlightBytes = int(min(decoder.ReadUvarint(), maxCreditBytes))
 	count, payloadBytes := decoder.ReadCount(), 0
 	if count == 0 || count > maxEntryCount {
 		decoder.Failf("the block has %d entries, expected 1 to %d", count, maxEntryCount)

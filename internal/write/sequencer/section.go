@@ -36,7 +36,7 @@ func (r *BlockReader) ReadBlock(now clock.Instant, received *block.Block, sender
 		}
 		totalCost += request.Cost
 	}
-	r.Grantor.ObserveArrival(totalCost)
+	r.Grantor.ObserveArrival(now, totalCost, received.InFlightBytes)
 	return requests
 }
 
@@ -74,9 +74,9 @@ func (s *section) ReceiveReplies(now clock.Instant, replies Replies, buffers *De
 	}
 	// The delay of an append that was deferred says nothing about the queue.
 	if cost > 0 {
-		s.grantor.ObserveDeparture(now, cost, s.transitTime+reply.Residence, hasStored)
+		s.grantor.ObserveDeparture(now, cost, reply.Residence, s.transitTime, hasStored)
 	}
-	reply.Credit = s.grantor.GetCredit()
+	reply.Credit = s.grantor.GetCredit(now)
 	s.sender.QueueReply(reply)
 }
 

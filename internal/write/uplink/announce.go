@@ -183,7 +183,7 @@ func (s *Server) sendLatest(conn *transport.Conn) {
 	}
 	queueMessage(conn, kindAnnouncement, encodeAnnouncement, latest)
 	if conn.Version() >= wire.Version4 && latest.HasQuorum && latest.Leader == s.config.Identity.Name {
-		blockSender{conn}.QueueReply(&block.Reply{Credit: s.blocks.Grantor.GetCredit()})
+		blockSender{conn}.QueueReply(&block.Reply{Credit: s.blocks.Grantor.GetCredit(clock.Now())})
 	}
 	conn.FlushAsync()
 }
