@@ -1,72 +1,62 @@
 package admission
 
-import "github.com/quorlog/quorlog/internal/base/clock"
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+)
 
 // stage is an Entry's position in a Queue.
 type stage uint8
 
 const (
 	stageAbsent stage = iota
-	// stageBlocked waits for its sender's window, and stageWaiting for the member's.
-	stageBlocked
 	stageWaiting
+	// stageResending precedes all of its sender's entries in stageWaiting.
+	stageResending
 	stageInFlight
-	// stageHeld was sent before an append that has been stored, or before a probe that has been answered.
-	// The leader stores appends in the order of their arrival, so this one waits for a predecessor or a lookup, and occupies no window.
-	// The appends of a sender that resends a backlog wait for lookups too.
-	stageHeld
+	// stageParked is deferred by the leader, or awaits a retry. It uses only memory.
+	stageParked
 )
 
 // Request describes an append.
 type Request struct {
-	// Sender is 0 for a client that has one append at a time.
-	Sender    SenderID
-	ByteCount int
-	// Deadline is when the leader must have answered, or 0 for no limit.
+	// Sender has a turn and a window of its own, and Client a share of the memory. All appends without them share one turn.
+	Sender, Client SenderID
+	ByteCount      int
+	// Deadline is when the leader must have answered.
 	Deadline clock.Instant
-	// AttemptNumber, RequestID and After are those of event.Append.
-	AttemptNumber    uint32
-	RequestID, After string
+	// AttemptNumber is that of event.Append.
+	AttemptNumber uint32
+	// WaitsUntilDeadline suits a client that bounds its own appends in flight, and loses more than one append by a refusal.
+	WaitsUntilDeadline bool
 }
 
-// Reply describes the leader's answer to an append.
-type Reply struct {
-	// IsNewlyStored is false for a problem or a duplicate, which can overtake the leader's queue.
-	IsNewlyStored, IsDuplicate bool
-	// IsOverloaded includes the refusal of an append that reached the leader too late.
-	IsOverloaded bool
-	// IsMarked is the result of Marker.ObserveReply.
-	IsMarked bool
-	// IsCallerGone means that the client has closed its connection. It may be false for a latency under MinOverdueLatency.
-	IsCallerGone bool
+// getMaxWait lets retries wait longer. With equal odds for each attempt, some appends are refused until their timeout while most never are.
+func (r *Request) getMaxWait(now clock.Instant) time.Duration {
+	switch timeout := r.Deadline.Sub(now); {
+	case r.WaitsUntilDeadline:
+		return timeout
+	case r.AttemptNumber == 0:
+		return attemptWait
+	default:
+		return min(timeout/timeoutDivisor, maxFirstWait) + time.Duration(min(r.AttemptNumber, maxAttemptNumber)-1)*attemptWait
+	}
 }
 
 // Entry is the state of one append in a Queue. The caller embeds it, so that a Queue allocates nothing for an append.
 type Entry[Value any] struct {
 	value          Value
 	previous, next *Entry[Value]
-	// sender is nil if Request.Sender is 0.
-	sender           *sender[Value]
-	byteCount        int
-	requestID, after string
-	// queuedAt is the start of stageBlocked, and then that of stageWaiting.
-	queuedAt, sentAt clock.Instant
-	deadline         clock.Instant
-	// overdueFrom is when a reply becomes overdue. It is 0 until RetainExpired, after which the entry has no sender.
-	overdueFrom clock.Instant
-	loadAtSend  load
-	priority    uint8
-	stage       stage
-	// isSurplus is true for an append that was sent from stageBlocked, because no other was waiting.
-	isSurplus bool
-	// isProbe is true for an append that was sent although a window was full.
-	isProbe bool
-	// wasSentUnderMark is Queue.IsLeaderMarking at sentAt.
-	wasSentUnderMark bool
+	sender, client *sender[Value]
+	byteCount      int
+	// The entry is refused from refusalAt, unless a stall excuses its wait.
+	addedAt, refusalAt, deadline clock.Instant
+	stage                        stage
 }
 
 // IsQueued reports whether the append awaits a Decision.
-func (e *Entry[Value]) IsQueued() bool { return e.stage == stageBlocked || e.stage == stageWaiting }
+func (e *Entry[Value]) IsQueued() bool { return e.stage == stageWaiting || e.stage == stageResending }
 
 // entryList is an intrusive doubly linked list.
 type entryList[Value any] struct{ first, last *Entry[Value] }

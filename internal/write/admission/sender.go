@@ -1,20 +1,31 @@
 package admission
 
-import "github.com/quorlog/quorlog/internal/base/memory/capacity"
+import (
+	"cmp"
+
+	"github.com/quorlog/quorlog/internal/base/memory/capacity"
+)
 
 // SenderID identifies a client's connection or chain.
 type SenderID uint64
 
-// sender is a client with at least one Entry.
+// sender is the Request.Sender or Request.Client of at least one Entry.
 type sender[Value any] struct {
 	id SenderID
-	// byteCount covers all stages, and windowBytes only stageWaiting and stageInFlight.
-	byteCount, windowBytes int
-	// sentCount covers stageInFlight and stageHeld.
-	sentCount int
-	// duplicateCount is the number of its latest replies that were duplicates.
-	duplicateCount int
-	blocked        entryList[Value]
+	// referenceCount counts the fields of entries that point to it.
+	referenceCount int
+	// clientBytes covers all stages of the entries with this Client.
+	clientBytes, inFlightBytes int
+	resending, waiting         entryList[Value]
+	// hasTurn is true while it is in the turnHeap.
+	hasTurn bool
+	// turn is the virtual time at which its first entry is sent, and turnNumber orders equal ones.
+	turn, turnNumber uint64
+	heapIndex        int
+}
+
+func (s *sender[Value]) getFirstEntry() *Entry[Value] {
+	return cmp.Or(s.resending.first, s.waiting.first)
 }
 
 // senderTable reuses its records, because most clients are idle between two appends.
@@ -24,29 +35,61 @@ type senderTable[Value any] struct {
 	unused    []*sender[Value]
 }
 
-func (t *senderTable[Value]) ensureSender(id SenderID) *sender[Value] {
+func (t *senderTable[Value]) acquireSender(id SenderID) *sender[Value] {
 	found := t.byID[id]
-	if found != nil || id == 0 {
-		return found
+	if found == nil {
+		if lastIndex := len(t.unused) - 1; lastIndex >= 0 {
+			found, t.unused = t.unused[lastIndex], t.unused[:lastIndex]
+		} else {
+			found = new(sender[Value])
+		}
+		if t.byID == nil {
+			t.byID = map[SenderID]*sender[Value]{}
+		}
+		found.id, t.byID[id] = id, found
+		t.peakCount = max(t.peakCount, len(t.byID))
 	}
-	if lastIndex := len(t.unused) - 1; lastIndex >= 0 {
-		found, t.unused = t.unused[lastIndex], t.unused[:lastIndex]
-	} else {
-		found = new(sender[Value])
-	}
-	if t.byID == nil {
-		t.byID = map[SenderID]*sender[Value]{}
-	}
-	found.id, found.duplicateCount, t.byID[id] = id, 0, found
-	t.peakCount = max(t.peakCount, len(t.byID))
+	found.referenceCount++
 	return found
 }
 
-func (t *senderTable[Value]) removeSender(s *sender[Value]) {
-	delete(t.byID, s.id)
-	t.unused = append(t.unused, s)
+func (t *senderTable[Value]) releaseSender(s *sender[Value]) {
+	s.referenceCount--
+	if s.referenceCount == 0 {
+		delete(t.byID, s.id)
+		t.unused = append(t.unused, s)
+	}
 }
 
 func (t *senderTable[Value]) trimCapacity() {
-	t.byID, t.unused = capacity.TrimMap(t.byID, &t.peakCount), nil
+	t.byID = capacity.TrimMap(t.byID, &t.peakCount)
+	if capacity.IsExcessive[sender[Value]](len(t.byID), len(t.unused)) {
+		t.unused = nil
+	}
+}
+
+// turnHeap implements heap.Interface for the senders that may send.
+type turnHeap[Value any] []*sender[Value]
+
+func (h turnHeap[Value]) Len() int { return len(h) }
+
+func (h turnHeap[Value]) Less(i, j int) bool {
+	return h[i].turn < h[j].turn || h[i].turn == h[j].turn && h[i].turnNumber < h[j].turnNumber
+}
+
+func (h turnHeap[Value]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *turnHeap[Value]) Push(value any) {
+	s := value.(*sender[Value])
+	s.heapIndex, s.hasTurn = len(*h), true
+	*h = append(*h, s)
+}
+
+func (h *turnHeap[Value]) Pop() any {
+	s := (*h)[len(*h)-1]
+	s.hasTurn, *h = false, (*h)[:len(*h)-1]
+	return s
 }
