@@ -23,6 +23,5 @@ func (c gatewayCollector) Collect(output chan<- prometheus.Metric) {
 	writeCounter := func(name, help string, value int64) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, float64(value))
 	}
-	writeCounter("quorlog_relay_hedges_total", "Relayed appends that were overdue, and were also sent directly.", health.HedgeCount)
 	writeCounter("quorlog_relay_bypasses_total", "The times that this gateway stopped using a relay that was slow or had failed.", health.BypassCount)
 }

@@ -19,8 +19,8 @@ type GatewayHealth struct {
 
 // RelayStatistics counts from the start of the process.
 type RelayStatistics struct {
-	// HedgeCount counts the direct copies of overdue appends, and BypassCount the times that a relay became unusable.
-	HedgeCount, BypassCount int64
+	// BypassCount counts the times that a relay became unusable.
+	BypassCount int64
 }
 
 // IsSlowGateway reports whether m is a gateway that says of itself that it is much slower than its peers.

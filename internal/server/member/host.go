@@ -98,7 +98,7 @@ func Open(config Config) (*Host, error) {
 		Logger:            config.Logger,
 	}
 	if config.Role == service.RoleGateway {
-		uplinkConfig.ReportSlowness = h.reportSlowness
+		uplinkConfig.ReportSlowness, uplinkConfig.MaySuspendProcess = h.reportSlowness, true
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)
 	h.State = logstate.NewClient(h.Uplink)

@@ -2,15 +2,14 @@ package sim
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/write/block"
 	"github.com/quorlog/quorlog/internal/write/forward"
-	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
 
 const redialInterval = 50 * time.Millisecond
@@ -24,7 +23,8 @@ type uplink struct {
 	// connectedProcessIDs names the process at the other end of each connection, or 0.
 	connectedProcessIDs [raft.MaxVoters]int
 	relayConnection
-	tickTimer *timer
+	tickTimer, stepTimer *timer
+	lastStepAt           clock.Instant
 }
 
 func (u *uplink) startGateway() {
@@ -40,6 +40,7 @@ func (u *uplink) startUplink() {
 	u.connectedProcessIDs = [raft.MaxVoters]int{}
 	u.relayProcessID = 0
 	u.tickTimer = u.newTimer(func() { u.applyUplinkInput(u.tick) })
+	u.stepTimer = u.newTimer(func() { u.applyUplinkInput(func(clock.Instant) {}) })
 	u.scheduleRepeatedly(redialInterval, u.maintainConnections)
 	u.scheduleRepeatedly(forward.AnnouncementInterval, func() {
 		for _, source := range c.voters {
@@ -94,12 +95,27 @@ func (u *uplink) receiveAnnouncement(source *voter) {
 		return
 	}
 	announcement := forward.Announcement{Leadership: source.node.GetLeadership()}
-	processID := u.processID
-	u.cluster.network.send(route{source.host, u.host, channelUplink}, 0, func() {
-		if u.processID == processID {
-			u.applyUplinkInput(func(now clock.Instant) { u.forwarder.ReceiveAnnouncement(now, source.name, announcement) })
+	var statement *block.Reply
+	if announcement.HasQuorum && announcement.Leader == source.name {
+		statement = &block.Reply{Credit: source.intake.blocks.Grantor.GetCredit(source.getTime())}
+	}
+	u.newReceiver(source.host)(func(now clock.Instant) {
+		if u.forwarder.ReceiveAnnouncement(now, source.name, announcement); statement != nil {
+			u.forwarder.ReceiveBlockReply(now, source.name, statement)
 		}
 	})
+}
+
+// newReceiver returns a function that transmits an input from source to this member's current process.
+func (u *uplink) newReceiver(source *host) func(input func(now clock.Instant)) {
+	processID := u.processID
+	return func(input func(now clock.Instant)) {
+		u.cluster.network.send(route{source, u.host, channelUplink}, 0, func() {
+			if u.processID == processID {
+				u.applyUplinkInput(input)
+			}
+		})
+	}
 }
 
 func (u *uplink) submitOperation(operation forward.Operation, timeout time.Duration, callback outcomeCallback) {
@@ -125,7 +141,9 @@ func (u *uplink) confirmCommit(receive func(event.LogPosition)) {
 func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 	c := u.cluster
 	input(u.getTime())
-	effects := u.forwarder.TakeEffects()
+	u.runStepIfDue()
+	var effects forward.Effects[outcomeCallback]
+	u.forwarder.TakeEffects(&effects)
 	for _, name := range effects.Redials {
 		u.connectedProcessIDs[u.getVoter(name).id] = 0
 	}
@@ -134,66 +152,54 @@ func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 		c.network.sendOnce(route{u.host, target.host, channelUplink}, 0, func() { u.receiveAnnouncement(target) })
 	}
 	for _, send := range effects.Sends {
-		target := u.getVoter(send.Voter)
-		if !send.Request.IsIndirect && (c.interceptRequest == nil || c.statesInterceptedSendTimes) {
-			send.Request.SendTime = target.getTime()
-		}
-		transmit := func() { u.sendRequest(target, send.Request) }
-		if c.interceptRequest == nil || !c.interceptRequest(transmit) {
-			transmit()
-		}
+		u.transmitRequests(1, func() { u.sendQuery(u.getVoter(send.Voter), send.Request) })
+	}
+	for _, send := range effects.Blocks {
+		u.sendBlock(send.Voter, &send.Block)
 	}
 	u.performRelayEffects(&effects)
 	u.scheduleTick()
-	for _, result := range slices.Clone(effects.Results) {
+	effects.PeerReplies.Deliver()
+	for _, result := range effects.Results {
 		result.Token(result.Outcome)
 	}
 }
 
-// sendRequest models an indirect request as one more hop each way.
-func (u *uplink) sendRequest(target *voter, request forward.Request) {
-	network, path := &u.cluster.network, route{u.host, target.host, channelUplink}
-	processID, targetProcessID := u.processID, target.processID
-	reply := func(outcome forward.Outcome, isMarked bool) {
-		outcome.Tag = u.cluster.computeTag(request.Operation, outcome)
-		network.send(path.reverse(), 0, func() {
-			if received := (forward.Reply{ID: request.ID, Outcome: outcome, IsMarked: isMarked}); u.processID == processID {
-				u.applyUplinkInput(func(now clock.Instant) {
-					u.forwarder.ReceiveReply(now, target.name, received)
-				})
-			}
-		})
+// transmitRequests offers each request of a message to interceptRequest. The last one decides.
+func (u *uplink) transmitRequests(requestCount int, transmit func()) {
+	intercept := u.cluster.interceptRequest
+	for ; intercept != nil && requestCount > 1; requestCount-- {
+		intercept(func() {})
 	}
-	network.sendOnce(path, request.Append.Size(), func() {
+	if intercept == nil || !intercept(transmit) {
+		transmit()
+	}
+}
+
+// sendToLeader calls serve on target. It models an indirect message as one more hop each way.
+func (u *uplink) sendToLeader(target *voter, isIndirect bool, byteCount int, serve func(server *voter, reply func(input func(now clock.Instant)))) {
+	network, reply, targetProcessID := &u.cluster.network, u.newReceiver(target.host), target.processID
+	network.sendOnce(route{u.host, target.host, channelUplink}, byteCount, func() {
 		switch {
 		case target.processID != targetProcessID:
-		case !request.IsIndirect || target.summary.Leader == raft.NoVoter:
-			target.serveUplinkRequest(request, reply)
+		case !isIndirect || target.summary.Leader == raft.NoVoter:
+			serve(target, reply)
 		default:
 			leader := u.cluster.voters[target.summary.Leader]
 			hop := route{target.host, leader.host, channelUplink}
-			network.sendOnce(hop, request.Append.Size(), func() {
-				leader.serveUplinkRequest(request, func(outcome forward.Outcome, _ bool) {
-					network.sendOnce(hop.reverse(), 0, func() { reply(outcome, false) })
-				})
+			network.sendOnce(hop, byteCount, func() {
+				serve(leader, func(input func(now clock.Instant)) { network.sendOnce(hop.reverse(), 0, func() { reply(input) }) })
 			})
 		}
 	})
 }
 
-// serveUplinkRequest is serveRequest with the leader's admission.Marker.
-func (v *voter) serveUplinkRequest(request forward.Request, reply func(outcome forward.Outcome, isMarked bool)) {
-	if request.Kind != forward.KindAppend {
-		v.serveRequest(request, func(outcome forward.Outcome) { reply(outcome, false) })
-		return
-	}
-	marker, arrivedAt := &v.intake.marker, v.getTime()
-	marker.ObserveArrival()
-	v.serveRequest(request, func(outcome forward.Outcome) {
-		delay := v.getTime().Sub(arrivedAt)
-		if sequencer.MayFollowHold(outcome.Receipt, outcome.Err()) {
-			delay = 0
-		}
-		reply(outcome, marker.ObserveReply(v.getTime(), delay, outcome.IsNewlyStored()))
+func (u *uplink) sendQuery(target *voter, request forward.Request) {
+	u.sendToLeader(target, request.IsIndirect, request.Append.Size(), func(server *voter, reply func(func(clock.Instant))) {
+		server.serveRequest(request, func(outcome forward.Outcome) {
+			reply(func(now clock.Instant) {
+				u.forwarder.ReceiveReply(now, target.name, forward.Reply{ID: request.ID, Outcome: outcome})
+			})
+		})
 	})
 }

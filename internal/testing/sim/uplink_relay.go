@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/write/block"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
 
@@ -15,17 +16,7 @@ type relayConnection struct {
 	standbyInterval time.Duration
 	// relayProcessID names the process at the other end, or is 0.
 	relayProcessID int
-	receiptKey     forward.ReceiptKey
-}
-
-// computeTag returns the leader's tag for the origin's current process.
-func (c *cluster) computeTag(operation forward.Operation, outcome forward.Outcome) forward.Tag {
-	for _, gateway := range c.gateways {
-		if gateway.name == operation.Origin.Gateway {
-			return forward.NewAuthenticator(gateway.receiptKey).ComputeTag(operation.Origin.Attempt, operation.Append, outcome)
-		}
-	}
-	return forward.Tag{}
+	receiptKey     block.ReceiptKey
 }
 
 // startRelayChanges makes each gateway the relay of another for random periods. The assignments
@@ -57,29 +48,22 @@ func (u *uplink) maintainRelayConnection(now clock.Instant) {
 	}
 }
 
+func (u *uplink) sendToRelay(sent *block.Block) {
+	relay, reply := u.relay, u.newReceiver(u.relay.host)
+	sender := &replySender{func(received *block.Reply) {
+		reply(func(now clock.Instant) { u.forwarder.ReceiveRelayReply(now, received) })
+	}}
+	u.cluster.network.sendOnce(route{u.host, relay.host, channelUplink}, getBlockBytes(sent), func() {
+		relay.applyUplinkInput(func(now clock.Instant) { relay.forwarder.SubmitPeerBlock(now, u.name, sent, sender) })
+	})
+}
+
 func (u *uplink) performRelayEffects(effects *forward.Effects[outcomeCallback]) {
-	network, relay, processID := &u.cluster.network, u.relay, u.processID
-	answer := func(input func(now clock.Instant)) {
-		network.send(route{relay.host, u.host, channelUplink}, 0, func() {
-			if u.processID == processID {
-				u.applyUplinkInput(input)
-			}
-		})
-	}
-	for _, request := range effects.RelaySends {
-		network.sendOnce(route{u.host, relay.host, channelUplink}, request.Append.Size(), func() {
-			relay.applyUplinkInput(func(now clock.Instant) {
-				relay.forwarder.SubmitForGateway(now, u.name, request, func(outcome forward.Outcome) {
-					reply := forward.Reply{ID: request.ID, Outcome: outcome, IsMarked: relay.forwarder.IsLeaderMarking(relay.getTime())}
-					answer(func(now clock.Instant) { u.forwarder.ReceiveRelayReply(now, reply) })
-				})
-			})
-		})
-	}
 	if pingTime := u.getTime(); effects.PingsRelay {
-		network.sendOnce(route{u.host, relay.host, channelUplink}, 0, func() {
+		relay, reply := u.relay, u.newReceiver(u.relay.host)
+		u.cluster.network.sendOnce(route{u.host, relay.host, channelUplink}, 0, func() {
 			pong := relay.forwarder.AnswerPing(pingTime)
-			answer(func(now clock.Instant) { u.forwarder.ReceivePong(now, pong) })
+			reply(func(now clock.Instant) { u.forwarder.ReceivePong(now, pong) })
 		})
 	}
 	if effects.ClosesRelay {

@@ -7,40 +7,65 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/capacity"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/write/admission"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 // attempt is one submitted operation, with what is known of its copies.
 type attempt[Token any] struct {
-	id                    uint64
-	operation             Operation
+	// id is 0 unless the attempt is pending.
+	id uint64
+	// kind, entry.Append and expectedOffset are the Operation.
+	kind                  Kind
+	entry                 block.Entry
+	expectedOffset        event.Offset
 	token                 Token
 	submittedAt, deadline clock.Instant
-	// dueAt is the time of a scheduled retry, or else deadline.
-	dueAt     clock.Instant
-	heapIndex int
+	// dueAt is when Tick examines the attempt.
+	dueAt            clock.Instant
+	heapIndex        int
+	isRetryScheduled bool
 
 	// copyCount is also the number of the latest copy.
-	copyCount          uint32
-	isLatestUnanswered bool
-	// earlierUnanswered holds the numbers of the other copies without a reply. A closed
-	// connection does not answer a copy: the voter may have ordered it.
-	earlierUnanswered []uint32
-	hasUnknownReply   bool
+	copyCount uint32
+	// sentAt is when the latest copy of a query was sent.
+	sentAt clock.Instant
+	// unansweredCount counts an append's copies without an outcome. A closed connection does not answer a copy: the voter may have ordered it.
+	unansweredCount uint32
+	hasUnknownReply bool
 	// lastProblem is the latest error reply other than NotLeader, or nil.
 	lastProblem *problem.Error
-	isForPeer   bool
-	// sentAt is when the latest copy was sent.
-	sentAt clock.Instant
-	// wasRelayed is true if the first copy went to the relay. isRelayed is true while the relay
-	// is responsible for the attempt, which includes resending it to a new leader.
-	mayUseRelay, wasRelayed, isRelayed bool
-	// entry is used only by an append, which has no copy while it is queued.
-	entry admission.Entry[*attempt[Token]]
+	// isRelayed is true while the relay is responsible for the attempt, which includes resending it to a new leader.
+	mayUseRelay, isRelayed bool
+	// queueEntry is used only by this member's own appends.
+	queueEntry admission.Entry[*attempt[Token]]
+
+	// isForPeer is true for another member's operation. peer gets the outcome of such an append, under peerID.
+	isForPeer bool
+	peer      block.Sender
+	peerID    block.ID
+	// isAwaitingBlock is true while it is in peerAppends.unsent.
+	isAwaitingBlock bool
 }
 
-func (a *attempt[Token]) getSize() int { return a.operation.Append.Size() + attemptOverheadBytes }
+// attemptReference outlasts an attempt, whose memory is reused.
+type attemptReference[Token any] struct {
+	attempt *attempt[Token]
+	id      uint64
+}
+
+// getPending returns nil once the attempt has ended.
+func (r attemptReference[Token]) getPending() *attempt[Token] {
+	if r.attempt.id != r.id {
+		return nil
+	}
+	return r.attempt
+}
+
+func (a *attempt[Token]) getSize() int { return block.GetCost(&a.entry.Append) }
 
 // getCopyTimeout returns the time that the leader has for a copy that is sent at now.
 func (a *attempt[Token]) getCopyTimeout(now clock.Instant) time.Duration {
@@ -48,84 +73,76 @@ func (a *attempt[Token]) getCopyTimeout(now clock.Instant) time.Duration {
 	return remaining - min(remaining/replyMarginDivisor, maxReplyMargin)
 }
 
-// isCallerGone is false before checkAt, because the check costs a system call.
-func (a *attempt[Token]) isCallerGone(now, checkAt clock.Instant) bool {
-	return now >= checkAt && a.operation.Append.IsCallerGone != nil && a.operation.Append.IsCallerGone()
-}
-
-func (a *attempt[Token]) addCopy() TransmissionID {
-	if a.isLatestUnanswered {
-		a.earlierUnanswered = append(a.earlierUnanswered, a.copyCount)
+// getCheckTime returns dueAt without a scheduled retry.
+func (a *attempt[Token]) getCheckTime(now clock.Instant) clock.Instant {
+	if a.entry.Append.WaitsForCapacity {
+		return min(a.deadline, max(a.submittedAt.Add(quorumWait), now.Add(AnnouncementInterval)))
 	}
-	a.copyCount++
-	a.isLatestUnanswered = true
-	return TransmissionID{Attempt: a.id, Number: a.copyCount}
-}
-
-// isHedged reports whether the relay is still responsible for an attempt that has a direct copy too.
-func (a *attempt[Token]) isHedged() bool { return a.isRelayed && a.copyCount > 1 }
-
-// markAnswered reports whether the copy with that number was unanswered.
-func (a *attempt[Token]) markAnswered(number uint32) bool {
-	if number == a.copyCount && a.isLatestUnanswered {
-		a.isLatestUnanswered = false
-		return true
-	}
-	index := slices.Index(a.earlierUnanswered, number)
-	if index >= 0 {
-		a.earlierUnanswered = slices.Delete(a.earlierUnanswered, index, index+1)
-	}
-	return index >= 0
+	return a.deadline
 }
 
 // mayCommit reports whether the attempt is an append with a copy that was not refused.
 func (a *attempt[Token]) mayCommit() bool {
-	return a.operation.Kind == KindAppend && (a.isLatestUnanswered || len(a.earlierUnanswered) > 0 || a.hasUnknownReply)
+	return a.kind == KindAppend && (a.unansweredCount > 0 || a.hasUnknownReply)
 }
 
-// attemptTable indexes the pending attempts by ID and by due time.
+// attemptTable holds the pending attempts by due time.
 type attemptTable[Token any] struct {
-	byID      map[uint64]*attempt[Token]
 	byDueTime attemptHeap[Token]
+	queries   map[uint64]*attempt[Token]
+	unused    []*attempt[Token]
+	lastID    uint64
 	byteCount int
-	// peakCount is the argument of capacity.TrimMap for byID.
-	peakCount int
+	// peakQueryCount is the argument of capacity.TrimMap for queries.
+	peakQueryCount int
 	// relayedCount counts the attempts with isRelayed.
 	relayedCount int
-	queue        admission.Queue[*attempt[Token]]
-	// expired holds by ID the appends that have a result, but whose latest copy is still unanswered on the route. Only queue counts them.
-	expired map[uint64]*attempt[Token]
 }
 
-func (t *attemptTable[Token]) add(a *attempt[Token]) {
-	t.byID[a.id] = a
-	t.peakCount = max(t.peakCount, len(t.byID))
+// create returns an attempt that is not pending yet.
+func (t *attemptTable[Token]) create(now clock.Instant, kind Kind, deadline clock.Instant) (a *attempt[Token]) {
+	if lastIndex := len(t.unused) - 1; lastIndex >= 0 {
+		a, t.unused = t.unused[lastIndex], t.unused[:lastIndex]
+	} else {
+		a = new(attempt[Token])
+	}
+	a.kind, a.submittedAt, a.deadline = kind, now, deadline
+	return a
+}
+
+func (t *attemptTable[Token]) recycle(a *attempt[Token]) {
+	*a = attempt[Token]{}
+	if len(t.unused) < maxUnusedAttemptCount {
+		t.unused = append(t.unused, a)
+	}
+}
+
+func (t *attemptTable[Token]) add(a *attempt[Token], dueAt clock.Instant) {
+	t.lastID++
+	a.id, a.dueAt = t.lastID, dueAt
 	t.byteCount += a.getSize()
 	heap.Push(&t.byDueTime, a)
+	if a.kind != KindAppend {
+		t.queries[a.id] = a
+		t.peakQueryCount = max(t.peakQueryCount, len(t.queries))
+	}
 }
 
 func (t *attemptTable[Token]) remove(a *attempt[Token]) {
 	t.setRelayed(a, false)
-	if t.expired[a.id] == nil {
-		t.queue.Remove(&a.entry)
-	}
-	delete(t.byID, a.id)
 	t.byteCount -= a.getSize()
 	heap.Remove(&t.byDueTime, a.heapIndex)
+	if a.kind != KindAppend {
+		delete(t.queries, a.id)
+	}
+	t.recycle(a)
 }
 
-func (t *attemptTable[Token]) removeExpired(a *attempt[Token]) {
-	t.queue.Remove(&a.entry)
-	if delete(t.expired, a.id); len(t.expired) == 0 {
-		t.expired = nil // A map never shrinks.
+func (t *attemptTable[Token]) trimCapacity() {
+	t.queries, t.byDueTime = capacity.TrimMap(t.queries, &t.peakQueryCount), capacity.Trim(t.byDueTime)
+	if capacity.IsExcessive[attempt[Token]](len(t.byDueTime), len(t.unused)) {
+		t.unused = nil
 	}
-}
-
-func (t *attemptTable[Token]) addExpired(a *attempt[Token]) {
-	if t.expired == nil {
-		t.expired = map[uint64]*attempt[Token]{}
-	}
-	t.expired[a.id] = a
 }
 
 func (t *attemptTable[Token]) setRelayed(a *attempt[Token], isRelayed bool) {
@@ -135,10 +152,6 @@ func (t *attemptTable[Token]) setRelayed(a *attempt[Token], isRelayed bool) {
 	if a.isRelayed = isRelayed; isRelayed {
 		t.relayedCount++
 	}
-}
-
-func (t *attemptTable[Token]) hasUnrelayed() bool {
-	return len(t.byID) > t.relayedCount+t.queue.GetQueuedCount()
 }
 
 func (t *attemptTable[Token]) setDueTime(a *attempt[Token], dueAt clock.Instant) {
@@ -154,16 +167,6 @@ func (t *attemptTable[Token]) getEarliest() *attempt[Token] {
 		return nil
 	}
 	return t.byDueTime[0]
-}
-
-// findOldestUnhedged returns the first attempt whose only copy is at the relay, or nil.
-func (t *attemptTable[Token]) findOldestUnhedged() (oldest *attempt[Token]) {
-	for _, a := range t.byDueTime {
-		if a.isRelayed && !a.isHedged() && (oldest == nil || a.id < oldest.id) {
-			oldest = a
-		}
-	}
-	return oldest
 }
 
 // listInOrder returns the attempts in the order of submission.

@@ -8,10 +8,10 @@ type chainGap struct {
 	sequence, endSequence uint64
 }
 
-// recordChainGap takes an append that is refused before its first copy.
+// recordChainGap takes an append that is refused before its first copy, or one that fails although it WaitsForCapacity.
 func (f *Forwarder[Token]) recordChainGap(a *attempt[Token]) {
 	// Another member's appends may have taken another route since.
-	if position := a.operation.ChainPosition; !position.IsZero() && !a.isForPeer && a.operation.Origin.Gateway == "" {
+	if position := a.entry.ChainPosition; !position.IsZero() && !a.isForPeer {
 		gap, exists := f.getChainGap(a)
 		if !exists {
 			gap = chainGap{sequence: position.Sequence}
@@ -22,7 +22,7 @@ func (f *Forwarder[Token]) recordChainGap(a *attempt[Token]) {
 
 // getChainGap omits the predecessors of a that are known to be settled, as through another member.
 func (f *Forwarder[Token]) getChainGap(a *attempt[Token]) (gap chainGap, exists bool) {
-	position := a.operation.ChainPosition
+	position := a.entry.ChainPosition
 	if gap = f.chainGaps.Get(position.ChainID); gap.sequence < gap.endSequence {
 		f.settledCounts.UpdatePosition(&position)
 		gap.sequence = max(gap.sequence, position.SettledCount)
@@ -33,7 +33,7 @@ func (f *Forwarder[Token]) getChainGap(a *attempt[Token]) (gap chainGap, exists 
 // admitChainPosition reports whether an append that leaves the queue may be sent, and removes it from its chain's gap.
 // The rest of the gap remains, because a client can send new appends before it has received all refusals.
 func (f *Forwarder[Token]) admitChainPosition(a *attempt[Token]) bool {
-	position := a.operation.ChainPosition
+	position := a.entry.ChainPosition
 	gap, exists := f.getChainGap(a)
 	if exists && position.Sequence == gap.sequence {
 		f.chainGaps.Set(position.ChainID, chainGap{sequence: gap.sequence + 1, endSequence: gap.endSequence})

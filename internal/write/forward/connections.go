@@ -21,6 +21,11 @@ func (f *Forwarder[Token]) Connect(now clock.Instant, voter string) {
 	f.router.conns = append(f.router.conns, &voterConn{voter: voter, lastMessageAt: now, stallAt: now.Add(stallTimeout), probeAt: clock.Never})
 }
 
+// SetRoundTrip states how long a round trip took while the connection to voter was opened.
+func (f *Forwarder[Token]) SetRoundTrip(voter string, roundTrip time.Duration) {
+	f.router.findConn(voter).roundTrip = roundTrip
+}
+
 // Disconnect reports that the connection to voter has ended.
 func (f *Forwarder[Token]) Disconnect(now clock.Instant, voter string) {
 	f.router.removeConn(voter, now)
@@ -43,9 +48,7 @@ func (f *Forwarder[Token]) ReceiveAnnouncement(now clock.Instant, voter string, 
 		f.urgentPingAt = now.Add(AnnouncementInterval / 2)
 		f.pingVoters(now)
 	}
-	if voter == f.route.voter {
-		f.hedgeOverdueAppend(now)
-	}
+	f.removeLostBlocks(now)
 	f.recordContact(now, voter)
 }
 
@@ -56,7 +59,7 @@ func (f *Forwarder[Token]) recordContact(now clock.Instant, voter string) {
 	if voter != f.route.voter {
 		return
 	}
-	if f.pending.hasUnrelayed() {
+	if f.needsRoute() {
 		f.pingAt = now.Add(f.getBusyPingDelay())
 	} else {
 		f.pingAt = now.Add(idlePingDelay)
@@ -72,18 +75,28 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 	}
 	f.route, f.routeStart, f.previousRouteFailedAt = selected, now, failedAt
 	f.pingAt, f.searchDelay = min(f.pingAt, now.Add(busyPingDelay)), 0
-	for _, a := range f.pending.expired {
-		f.pending.removeExpired(a)
-	}
+	f.releaseRouteBlocks()
+	f.relay.delayCheck.pingedAt = clock.Never
 	if !selected.exists() {
 		f.refusalStart = failedAt.Add(NoQuorumTimeout)
 		return
 	}
+	f.queue.Window.StartRoute(f.router.findConn(selected.voter).roundTrip)
+	f.peers.clearUnsent()
 	for _, a := range f.pending.listInOrder() {
 		if !a.isRelayed {
-			f.sendCopy(now, a)
+			f.resendAttempt(now, a)
 		}
 	}
+}
+
+// needsRoute reports whether an attempt waits for the route, and not for the relay.
+func (f *Forwarder[Token]) needsRoute() bool {
+	count := len(f.pending.byDueTime) - f.pending.relayedCount
+	if queuedCount, _ := f.queue.GetQueuedSize(); f.pending.relayedCount > 0 {
+		count -= queuedCount
+	}
+	return count > 0
 }
 
 // isCommitStalled returns IsCommitStalled of the latest announcement on the route.
@@ -103,7 +116,7 @@ func (f *Forwarder[Token]) isLeaderServing(now clock.Instant) bool {
 // leader needs tens of milliseconds to announce itself to all the others, so such a member pings
 // the voters after each of the leader's announcements.
 func (f *Forwarder[Token]) isUrgent(now clock.Instant) bool {
-	return f.IsLeaderBusy(now) && f.pending.hasUnrelayed()
+	return f.IsLeaderBusy(now) && f.needsRoute()
 }
 
 // KernelProbe returns how overdue the acknowledgement of voter's kernel is, for a ping that was
@@ -125,7 +138,7 @@ func (f *Forwarder[Token]) tickConns(now clock.Instant) {
 		f.updateRoute(now, f.removeStalledConns(now))
 	}
 	if now >= f.pingAt {
-		if f.pingAt = now.Add(idlePingDelay); !f.route.exists() && f.pending.hasUnrelayed() {
+		if f.pingAt = now.Add(idlePingDelay); !f.route.exists() && f.needsRoute() {
 			f.searchDelay = searchBackoff.GetDelay(f.searchDelay)
 			f.pingAt = now.Add(f.searchDelay)
 		}

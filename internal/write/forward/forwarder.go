@@ -1,25 +1,26 @@
 // Package forward decides where a member sends appends and leader queries, when it resends
-// them, and what outcome the caller is told.
+// them, and what outcome the caller is told. Appends wait in an admission.Queue, and leave it in blocks.
 //
 // A Forwarder does no I/O, starts no goroutine and reads no clock. Its driver gives it
-// operations, messages and time, and performs its Effects.
+// operations, messages and time, calls FormBlocks at the end of each step, and performs its Effects.
 //
 // Connections may lose, delay and reorder any message, and duplicate replies and announcements. A
-// voter must execute each TransmissionID at most once, which TCP ensures: a refusal speaks for one
+// voter must execute each block.ID at most once, which TCP ensures: a refusal speaks for one
 // execution, so it would be false if the network delivered the same copy again.
 package forward
 
 import (
-	"errors"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/capacity"
 	"github.com/quorlog/quorlog/internal/base/phi"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/write/admission"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 // Config is fixed for the life of a Forwarder.
@@ -28,11 +29,11 @@ type Config struct {
 	MaxPendingBytes int
 	// ClientWindowBytes is admission.Queue.SenderWindowBytes.
 	ClientWindowBytes int
-	// Seed must differ in every process. It keeps TransmissionIDs distinct across restarts, and spreads
+	// Seed must differ in every process. It keeps the IDs of transmissions distinct across restarts, and spreads
 	// indirect routes over the voters.
 	Seed uint64
 	// ReceiptKey authenticates the outcomes that a relay passes on. The driver sends it to each voter.
-	ReceiptKey ReceiptKey
+	ReceiptKey block.ReceiptKey
 }
 
 // Forwarder holds one member's operations until each has a result. Token is the driver's handle
@@ -42,6 +43,9 @@ type Forwarder[Token any] struct {
 	effects       Effects[Token]
 	router        router
 	pending       attemptTable[Token]
+	queue         admission.Queue[*attempt[Token]]
+	sent          sentBlocks[Token]
+	peers         peerAppends[Token]
 	settledCounts chain.SettledCounts
 	chainGaps     chain.Table[chainGap]
 	// route is where the latest copy of every pending attempt went, unless the relay has it.
@@ -60,25 +64,22 @@ type Forwarder[Token any] struct {
 	// searchDelay is the last delay of searchBackoff, or 0 while there is a route.
 	searchDelay time.Duration
 	// routeLatency is fitted to the successful replies of voters.
-	routeLatency  phi.Model
-	lastAttemptID uint64
-	commit        event.LogPosition
+	routeLatency phi.Model
+	commit       event.LogPosition
 	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
 	endOffset                   event.Offset
 	isClosed                    bool
-	errMemoryFull, errCongested *problem.Error
+	errMemoryFull, errCongested delayedErrors
 
 	// relayName is the argument of SetRelay.
 	relayName       string
 	relay           relayConn
 	relayStatistics service.RelayStatistics
-	hedgeBudget     phi.HedgeBudget
-	authenticator   *Authenticator
+	authenticator   *block.Authenticator
+	fingerprints    []block.Fingerprint
 	bulk            bulkDetector
 	standby         standbyFilter
 	leaderBusyUntil clock.Instant
-	// relayingUntil is relayingDuration after the last append of another gateway.
-	relayingUntil   clock.Instant
 	smoothedLatency time.Duration
 }
 
@@ -87,63 +88,65 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 	if config.MaxPendingBytes == 0 {
 		config.MaxPendingBytes = DefaultMaxPendingBytes
 	}
+	// IDs order the attempts and the blocks, so they must not wrap.
 	return &Forwarder[Token]{
 		config:        config,
 		router:        router{seed: config.Seed, indirectStart: clock.Never},
-		pending:       attemptTable[Token]{byID: map[uint64]*attempt[Token]{}, queue: admission.Queue[*attempt[Token]]{SenderWindowBytes: config.ClientWindowBytes}},
+		pending:       attemptTable[Token]{queries: map[uint64]*attempt[Token]{}, lastID: config.Seed >> 1},
+		queue:         admission.Queue[*attempt[Token]]{SenderWindowBytes: config.ClientWindowBytes},
+		sent:          sentBlocks[Token]{nextID: block.ID(config.Seed >> 1)},
 		relay:         noRelayConn,
 		routeLatency:  phi.NewModel(routeLatencyBounds),
-		authenticator: NewAuthenticator(config.ReceiptKey),
-		errMemoryFull: newMemoryError(config.MaxPendingBytes),
-		errCongested:  errCongested,
+		authenticator: block.NewAuthenticator(config.ReceiptKey),
+		errMemoryFull: delayedErrors{detail: describeMemoryLimit(config.MaxPendingBytes)},
+		errCongested:  delayedErrors{detail: congestionDetail},
 		refusalStart:  now.Add(NoQuorumTimeout),
 		pingAt:        now.Add(idlePingDelay),
-		lastAttemptID: config.Seed >> 1, // IDs order the attempts, so they must not wrap.
 	}
 }
 
 // Submit starts an attempt. Exactly one Result with token follows, at the latest in the first
 // Tick at or after deadline.
 func (f *Forwarder[Token]) Submit(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
-	a := &attempt[Token]{operation: operation, deadline: deadline, token: token}
-	a.mayUseRelay = operation.Kind == KindAppend && !f.bulk.observeAppend(now, a.getSize()) && f.standby.admitAppend(now)
-	f.admitAttempt(now, a)
-}
-
-// SubmitAfterLocalCopy is Submit for an append that this voter's own sequencer has answered with
-// localErr. That copy counts as one of the attempt's.
-func (f *Forwarder[Token]) SubmitAfterLocalCopy(now clock.Instant, operation Operation, deadline clock.Instant, localErr error, token Token) {
-	f.admitAttempt(now, &attempt[Token]{operation: operation, deadline: deadline, token: token, hasUnknownReply: errors.Is(localErr, problem.OutcomeUnknown)})
-}
-
-// SubmitForPeer is Submit for a Request with IsIndirect. The operation goes only to the leader
-// itself, so that routes cannot form a cycle. Without such a route, the result is NotLeader.
-func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
-	chain.DetachIfDependent(&operation.Append, operation.ChainPosition)
-	f.admitAttempt(now, &attempt[Token]{operation: operation, deadline: deadline, token: token, isForPeer: true})
-}
-
-func (f *Forwarder[Token]) admitAttempt(now clock.Instant, a *attempt[Token]) {
-	if refusal := f.checkAdmission(now, a); refusal != nil {
-		f.effects.Results = append(f.effects.Results, Result[Token]{a.token, Outcome{Problem: a.selectProblem(refusal)}})
-		return
+	if operation.Kind == KindAppend {
+		f.SubmitAppend(now, &block.Entry{Append: operation.Append}, deadline, token)
+	} else {
+		f.submitQuery(now, &operation, deadline, token, false)
 	}
-	f.lastAttemptID++
-	a.id, a.submittedAt, a.dueAt = f.lastAttemptID, now, a.deadline
-	f.pending.add(a)
-	f.startAttempt(now, a)
 }
 
-func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) *problem.Error {
+// SubmitForPeer is Submit for a Request with IsIndirect. The query goes only to the leader
+// itself, so that routes cannot form a cycle. Without such a route, the result is NotLeader.
+func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, query Operation, deadline clock.Instant, token Token) {
+	f.submitQuery(now, &query, deadline, token, true)
+}
+
+// admitAttempt makes a new attempt pending, or else ends it.
+func (f *Forwarder[Token]) admitAttempt(now clock.Instant, a *attempt[Token]) (isAdmitted bool) {
+	var refusal *problem.Error
 	switch {
 	case f.isClosed:
-		return errClosed
-	case a.isForPeer && !f.route.isDirect():
-		return errNoDirectRoute
+		refusal = errClosed
+	case a.isForPeer && a.entry.Origin.Gateway == "" && !f.route.isDirect():
+		refusal = errNoDirectRoute
 	case f.IsRefusing(now):
-		return errNoQuorum
+		refusal = errNoQuorum
+	default:
+		refusal = f.checkCapacity(now, a)
 	}
-	return f.checkMemory(a)
+	if refusal != nil {
+		f.reportOutcome(now, a, Outcome{Problem: refusal})
+		f.pending.recycle(a)
+		return false
+	}
+	f.pending.add(a, a.getCheckTime(now))
+	return true
+}
+
+// IsRefusing reports whether every new operation is refused at once, because the Forwarder is
+// closed or has had no route for NoQuorumTimeout.
+func (f *Forwarder[Token]) IsRefusing(now clock.Instant) bool {
+	return f.isClosed || !f.route.exists() && now >= f.refusalStart
 }
 
 // Tick performs what is due at now. Calling it before NextDeadline is harmless.
@@ -151,18 +154,20 @@ func (f *Forwarder[Token]) Tick(now clock.Instant) {
 	f.tickConns(now)
 	f.tickRelay(now)
 	for a := f.pending.getEarliest(); a != nil && a.dueAt <= now; a = f.pending.getEarliest() {
-		if now >= a.deadline {
+		switch {
+		case now >= a.deadline || a.entry.Append.WaitsForCapacity && (f.IsRefusing(now) || f.isCommitStalled()):
 			f.expireAttempt(now, a)
-		} else {
-			f.sendCopy(now, a)
+		case a.isRetryScheduled:
+			f.resendAttempt(now, a)
+		default:
+			f.pending.setDueTime(a, a.getCheckTime(now))
 		}
 	}
-	f.dispatchAppends(now)
 }
 
 // NextDeadline returns when Tick next has work. Any input may change it.
 func (f *Forwarder[Token]) NextDeadline() clock.Instant {
-	deadline := min(f.pingAt, f.router.getDeadline(), f.relay.getDeadline(), f.pending.queue.GetDeadline())
+	deadline := min(f.pingAt, f.router.getDeadline(), f.relay.getDeadline())
 	if a := f.pending.getEarliest(); a != nil {
 		deadline = min(deadline, a.dueAt)
 	}
@@ -170,18 +175,31 @@ func (f *Forwarder[Token]) NextDeadline() clock.Instant {
 }
 
 // Close ends every pending attempt, and makes later ones fail at once.
-func (f *Forwarder[Token]) Close() {
+func (f *Forwarder[Token]) Close(now clock.Instant) {
 	f.isClosed = true
 	for _, a := range f.pending.listInOrder() {
-		f.abandonAttempt(a, errClosed)
+		f.abandonAttempt(now, a, errClosed)
 	}
 }
 
-// TakeEffects returns and clears the accumulated effects. Their slices are valid until the next input.
-func (f *Forwarder[Token]) TakeEffects() Effects[Token] {
-	taken := f.effects
-	f.effects = Effects[Token]{Sends: taken.Sends[:0], RelaySends: taken.RelaySends[:0], Results: taken.Results[:0]}
-	return taken
+// HasEffects reports whether TakeEffects would return any.
+func (f *Forwarder[Token]) HasEffects() bool {
+	e := &f.effects
+	return len(e.Blocks)+len(e.Sends)+len(e.Pings)+len(e.Redials)+len(e.Results)+len(e.PeerReplies.runs) > 0 || e.PingsRelay || e.ClosesRelay
+}
+
+// TakeEffects moves the accumulated effects to taken, which must be zero or reset. Its memory is used for the next ones.
+func (f *Forwarder[Token]) TakeEffects(taken *Effects[Token]) {
+	f.effects.PeerReplies.reply.Credit = f.queue.Window.GetCredit()
+	*taken, f.effects = f.effects, *taken
+}
+
+// TrimQueues releases the capacity of a past backlog. The driver calls it about once a second.
+func (f *Forwarder[Token]) TrimQueues() {
+	f.pending.trimCapacity()
+	f.queue.TrimCapacity()
+	f.sent.trimCapacity()
+	f.peers.unsent = capacity.Trim(f.peers.unsent)
 }
 
 // GetLeadership returns the member's view. It names a leader only while a route to it exists.

@@ -29,17 +29,17 @@ func (m *LoadMeter) IsBusy() bool { return m.isBusy }
 // then name a relay with SetRelay.
 func (f *Forwarder[Token]) IsLeaderBusy(now clock.Instant) bool { return now < f.leaderBusyUntil }
 
-// GetFlushInterval returns the minimum time between two writes of Sends.
-func (f *Forwarder[Token]) GetFlushInterval(now clock.Instant) time.Duration {
-	if !f.IsLeaderBusy(now) && now >= f.relayingUntil {
+// GetStepInterval returns the least time between two calls of FormBlocks. It is 0 unless several appends would share
+// a block, so a quiet member pays nothing. Otherwise it adds the same share to the latency on any network.
+func (f *Forwarder[Token]) GetStepInterval() time.Duration {
+	if len(f.pending.byDueTime) < minSteppedCount {
 		return 0
 	}
-	return f.smoothedLatency / flushesPerRoundTrip
+	return f.smoothedLatency / stepsPerLatency
 }
 
 func (f *Forwarder[Token]) observeLatency(latency time.Duration) {
-	f.routeLatency.Observe(latency)
-	f.smoothedLatency += (min(latency, flushesPerRoundTrip*maxFlushInterval) - f.smoothedLatency) / latencySmoothing
+	f.smoothedLatency += (min(latency, stepsPerLatency*maxStepInterval) - f.smoothedLatency) / latencySmoothing
 }
 
 // bulkDetector finds the periods in which a member's own appends exceed bulkBytes.

@@ -3,11 +3,10 @@ package forward
 import (
 	"time"
 
-	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 // Kind selects what an Operation asks of the leader. Its values are part of the wire format.
@@ -29,9 +28,6 @@ type Operation struct {
 	Kind Kind
 	// Append is complete for KindAppend. KindFindRequest uses only its RequestID, and KindState its Payload.
 	Append event.Append
-	// ChainPosition and Origin are used only by KindAppend.
-	ChainPosition chain.Position
-	Origin        Origin
 	// ExpectedOffset is used only by KindFindRequestAt.
 	ExpectedOffset event.Offset
 }
@@ -46,8 +42,6 @@ type Outcome struct {
 	Document string
 	// Problem is nil on success.
 	Problem *problem.Error
-	// Tag is zero unless the operation has an Origin; see Authenticator.ComputeTag.
-	Tag Tag
 }
 
 // Err returns Problem as an error that is nil on success.
@@ -67,7 +61,7 @@ type Announcement struct {
 	IsLeaderSilent bool
 }
 
-// TransmissionID identifies one transmission of an operation.
+// TransmissionID identifies one transmission of a query.
 type TransmissionID struct {
 	// Attempt identifies the call of Forwarder.Submit.
 	Attempt uint64
@@ -75,36 +69,28 @@ type TransmissionID struct {
 	Number uint32
 }
 
-// Request is one copy of an operation.
+// Request is one copy of a query, which is any operation but an append.
 type Request struct {
 	ID TransmissionID
 	Operation
-	// Timeout is the time that the receiver has to answer, counted from SendTime, or from the arrival if that is 0.
+	// Timeout is the time that the receiver has to answer.
 	Timeout time.Duration
-	// SendTime is on the receiver's clock. The driver sets it.
-	SendTime clock.Instant
 	// IsIndirect asks the receiver to pass the operation to Forwarder.SubmitForPeer.
 	IsIndirect bool
-}
-
-// GetDeadline returns the end of Timeout, on the clock of a receiver that read the request at arrivedAt.
-func (r *Request) GetDeadline(arrivedAt clock.Instant) clock.Instant {
-	if r.SendTime <= 0 {
-		return arrivedAt.Add(r.Timeout)
-	}
-	return min(r.SendTime, arrivedAt).Add(r.Timeout)
 }
 
 // Reply answers the Request with the same ID.
 type Reply struct {
 	ID TransmissionID
 	Outcome
-	// IsMarked is the result of admission.Marker.ObserveReply.
-	IsMarked bool
 }
 
-// IsNewlyStored reports whether the outcome of an append is a receipt, and not that of a duplicate.
-func (o Outcome) IsNewlyStored() bool { return o.Problem == nil && !o.Receipt.Duplicate }
+// BlockSend is a block with its destination. The driver sets its SendTime.
+type BlockSend struct {
+	// Voter is empty for the relay.
+	Voter string
+	Block block.Block
+}
 
 // Send is a Request with its destination.
 type Send struct {
@@ -121,8 +107,9 @@ type Result[Token any] struct {
 
 // Effects is the work that inputs left for the driver.
 type Effects[Token any] struct {
-	// Sends are transmitted in order.
-	Sends []Send
+	// Blocks and Sends are each transmitted in order.
+	Blocks []BlockSend
+	Sends  []Send
 	// Pings name voters to ask for an announcement.
 	Pings []string
 	// ArePingsUrgent asks those voters to announce a new leader to this member before the others.
@@ -131,12 +118,32 @@ type Effects[Token any] struct {
 	// as disconnected. The driver aborts each connection, and calls Connect once it has a new one.
 	Redials []string
 	Results []Result[Token]
+	// PeerReplies answer the blocks of other members.
+	PeerReplies PeerReplies
 
-	// RelaySends are transmitted in order to the relay.
-	RelaySends []Request
 	// PingsRelay asks for a ping that carries the current time.
 	PingsRelay bool
 	// ClosesRelay asks the driver to close the connection to the relay, which the Forwarder already
 	// regards as disconnected.
 	ClosesRelay bool
+
+	// entries holds the entries of all Blocks.
+	entries []block.Entry
+}
+
+// Reset keeps the memory of the slices, but nothing that they refer to.
+func (e *Effects[Token]) Reset() {
+	*e = Effects[Token]{
+		Blocks: resetSlice(e.Blocks), Sends: resetSlice(e.Sends), Results: resetSlice(e.Results), entries: resetSlice(e.entries),
+		PeerReplies: PeerReplies{runs: resetSlice(e.PeerReplies.runs), reply: block.Reply{Runs: resetSlice(e.PeerReplies.reply.Runs)}},
+	}
+}
+
+// resetSlice drops the memory of a backlog.
+func resetSlice[Element any](elements []Element) []Element {
+	if cap(elements) > maxRetainedEffectCount {
+		return nil
+	}
+	clear(elements)
+	return elements[:0]
 }

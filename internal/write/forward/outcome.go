@@ -4,6 +4,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 var (
@@ -17,31 +18,30 @@ var (
 	errNoDirectRoute = &problem.Error{Code: problem.NotLeader, Detail: "this voter has no connection to the leader"}
 )
 
-// sendCopy cancels a's scheduled retry, and sends a copy if the route and the deadline permit.
-// It ends an attempt whose caller has gone.
-func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
-	f.pending.setDueTime(a, a.deadline)
+// resendAttempt cancels a's scheduled retry, and sends a copy as soon as the route and the window permit.
+func (f *Forwarder[Token]) resendAttempt(now clock.Instant, a *attempt[Token]) {
+	a.isRetryScheduled = false
+	f.pending.setDueTime(a, a.getCheckTime(now))
 	switch {
-	case now >= a.deadline || a.entry.IsQueued():
-	case !a.isRelayed && a.isCallerGone(now, a.submittedAt.Add(callerCheckDelay)):
-		f.abandonAttempt(a, errCallerGone)
-	case f.canRelay(a):
-		f.sendToRelay(now, a)
-	case f.route.isDirect() || f.route.exists() && !a.isForPeer:
-		request := f.buildRequest(now, a)
-		request.IsIndirect = f.route.isIndirect
-		f.effects.Sends = append(f.effects.Sends, Send{Voter: f.route.voter, Request: request})
-		f.pingAt = min(f.pingAt, now.Add(f.getBusyPingDelay()))
+	case a.kind != KindAppend:
+		f.sendQuery(now, a)
+	case a.isForPeer:
+		f.peers.addUnsent(a)
+	default:
+		f.queue.Requeue(&a.queueEntry)
 	}
 }
 
-func (f *Forwarder[Token]) buildRequest(now clock.Instant, a *attempt[Token]) Request {
-	f.settledCounts.UpdatePosition(&a.operation.ChainPosition)
-	a.sentAt = now
-	return Request{ID: a.addCopy(), Operation: a.operation, Timeout: a.getCopyTimeout(now)}
+// copyReply is what a run states of one copy of an append.
+type copyReply struct {
+	run     *block.Run
+	receipt event.Receipt
+	number  uint32
+	// isPassedOn is true if the append's gateway has been given the run.
+	isRelayed, isPassedOn bool
 }
 
-// ReceiveReply handles a reply from voter.
+// applyOutcome takes the deferral or the only outcome of a copy.
 //
 // A refusal becomes the result only if no copy of the attempt can still commit. Otherwise the
 // attempt is retried, and ends as problem.OutcomeUnknown at its deadline. This prevents:
@@ -53,59 +53,78 @@ func (f *Forwarder[Token]) buildRequest(now clock.Instant, a *attempt[Token]) Re
 // most one attempt ever gets false, and a repeat always gets true. True means that an earlier
 // attempt stored them, with one exception that nobody can detect: the reply to an earlier copy of
 // this attempt was lost or overtaken, because a leader or a connection failed.
-func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply Reply) {
-	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.markAnswered(reply.ID.Number) {
-		f.observeProgress(now, a, &reply)
-		switch {
-		case a.isHedged():
-			f.handleHedgeReply(now, a, reply)
-		case reply.Problem == nil:
-			f.observeLatency(now.Sub(a.sentAt))
-			f.handleSuccess(a, reply.Outcome)
-		default:
-			f.handleProblem(now, a, reply)
+func (f *Forwarder[Token]) applyOutcome(now clock.Instant, a *attempt[Token], reply copyReply) {
+	// A copy that is due already replaces the last one that was sent.
+	isLatest, failure := reply.number == a.copyCount && !a.queueEntry.IsQueued() && !a.isAwaitingBlock, reply.run.Problem
+	if reply.run.Outcome == block.Deferred {
+		if a.isForPeer {
+			f.addPeerRun(now, a, block.Run{FirstID: a.peerID, Count: 1, Outcome: block.Deferred})
+		} else if isLatest {
+			f.queue.Park(&a.queueEntry)
 		}
-	} else {
-		f.observeLateReply(now, &reply)
+		return
 	}
-	f.dispatchAppends(now)
-	f.recordContact(now, voter)
-}
-
-func (f *Forwarder[Token]) handleSuccess(a *attempt[Token], outcome Outcome) {
-	f.endOffset = max(f.endOffset, outcome.Receipt.Offset+event.Offset(outcome.Receipt.Count))
-	f.observeCommit(outcome.Commit)
-	f.finishAttempt(a, outcome)
-}
-
-func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], reply Reply) {
-	code := reply.Problem.Code
-	// While commits are stalled, no other route or later copy would get a better answer.
-	isStallRefusal := a.operation.Kind == KindAppend && f.isCommitStalled()
-	isMisrouted := code == problem.NotLeader || code == problem.NoQuorum && !isStallRefusal
-	a.hasUnknownReply = a.hasUnknownReply || code == problem.OutcomeUnknown
-	if code != problem.NotLeader {
-		a.lastProblem = reply.Problem
+	a.unansweredCount--
+	if reply.isPassedOn {
+		a.peer = nil
 	}
 	switch {
-	case code == problem.RequestIDConflict:
+	case failure == nil:
+		if !reply.isRelayed {
+			f.observeReceipt(reply.receipt)
+		}
+		f.finishAttempt(now, a, Outcome{Receipt: reply.receipt})
+	case failure.Code == problem.RequestIDConflict:
 		// Different content has committed under this request ID, so no copy ever can.
-		f.finishAttempt(a, reply.Outcome)
-	case reply.ID.Number != a.copyCount:
-		// The latest copy decides.
-	case isMisrouted && f.route.isIndirect && (!a.wasRelayed || a.copyCount > 1):
-		f.router.excludeIntermediary(f.route.voter)
-		f.updateRoute(now, now)
-	case isMisrouted || code == problem.OutcomeUnknown || a.mayCommit():
-		delay := retryBackoff.GetNthDelay(int(a.copyCount) - 1)
-		f.pending.setDueTime(a, min(now.Add(delay), a.deadline))
+		f.finishAttempt(now, a, Outcome{Problem: failure})
 	default:
-		f.finishAttempt(a, reply.Outcome)
+		a.hasUnknownReply = a.hasUnknownReply || failure.Code == problem.OutcomeUnknown
+		if failure.Code != problem.NotLeader {
+			a.lastProblem = failure
+		}
+		if isLatest {
+			f.pending.setRelayed(a, false)
+			f.queue.Park(&a.queueEntry)
+			f.handleProblem(now, a, failure, reply.isRelayed)
+		}
 	}
 }
 
-func (f *Forwarder[Token]) abandonAttempt(a *attempt[Token], refusal *problem.Error) {
-	f.finishAttempt(a, Outcome{Problem: a.selectProblem(refusal)})
+func (f *Forwarder[Token]) observeReceipt(receipt event.Receipt) {
+	f.endOffset = max(f.endOffset, receipt.Offset+event.Offset(receipt.Count))
+}
+
+// handleProblem takes the failure of the latest copy, which decides.
+func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], failure *problem.Error, isFromRelay bool) {
+	code := failure.Code
+	// While commits are stalled, no other route or later copy would get a better answer.
+	isStallRefusal := a.kind == KindAppend && f.isCommitStalled()
+	isMisrouted := code == problem.NotLeader || code == problem.NoQuorum && !isStallRefusal
+	switch {
+	case isMisrouted && f.route.isIndirect && !isFromRelay && !a.isForPeer:
+		f.router.excludeIntermediary(f.route.voter)
+		f.updateRoute(now, now)
+	case isMisrouted || code == problem.OutcomeUnknown || a.mayCommit() || f.lacksCapacity(a, code):
+		a.isRetryScheduled = true
+		f.pending.setDueTime(a, min(now.Add(retryBackoff.GetNthDelay(int(a.copyCount)-1)), a.deadline))
+	default:
+		f.finishAttempt(now, a, Outcome{Problem: failure})
+	}
+}
+
+// lacksCapacity reports whether a WaitsForCapacity, and was refused for an overload. That may have hit a
+// predecessor in its chain, which is then resent too.
+func (f *Forwarder[Token]) lacksCapacity(a *attempt[Token], code problem.Code) bool {
+	if !a.entry.Append.WaitsForCapacity || code != problem.PredecessorMissing {
+		return a.entry.Append.WaitsForCapacity && code == problem.Overloaded
+	}
+	position := a.entry.ChainPosition
+	gap, hasGap := f.getChainGap(a)
+	return position.Sequence > position.SettledCount && (!hasGap || gap.sequence >= position.Sequence)
+}
+
+func (f *Forwarder[Token]) abandonAttempt(now clock.Instant, a *attempt[Token], refusal *problem.Error) {
+	f.finishAttempt(now, a, Outcome{Problem: a.selectProblem(refusal)})
 }
 
 // selectProblem returns refusal, or problem.OutcomeUnknown if a copy may commit.
@@ -120,8 +139,22 @@ func (a *attempt[Token]) selectProblem(refusal *problem.Error) *problem.Error {
 	return &problem.Error{Code: problem.OutcomeUnknown, Detail: detail}
 }
 
-func (f *Forwarder[Token]) finishAttempt(a *attempt[Token], outcome Outcome) {
-	f.settledCounts.RecordOutcome(a.operation.ChainPosition, outcome.Err())
+func (f *Forwarder[Token]) finishAttempt(now clock.Instant, a *attempt[Token], outcome Outcome) {
+	if !a.entry.ChainPosition.IsZero() {
+		f.settledCounts.RecordOutcome(a.entry.ChainPosition, outcome.Err())
+		if a.entry.Append.WaitsForCapacity && outcome.Problem != nil && outcome.Problem.Code != problem.OutcomeUnknown {
+			f.recordChainGap(a)
+		}
+	}
+	f.reportOutcome(now, a, outcome)
+	f.queue.Remove(&a.queueEntry)
 	f.pending.remove(a)
-	f.effects.Results = append(f.effects.Results, Result[Token]{a.token, outcome})
+}
+
+func (f *Forwarder[Token]) reportOutcome(now clock.Instant, a *attempt[Token], outcome Outcome) {
+	if a.kind != KindAppend || !a.isForPeer {
+		f.effects.Results = append(f.effects.Results, Result[Token]{a.token, outcome})
+	} else if a.peer != nil {
+		f.addPeerRun(now, a, convertOutcome(a.peerID, &outcome))
+	}
 }

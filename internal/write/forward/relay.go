@@ -6,7 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/phi"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 // A relay is a gateway that merges the appends of other gateways into its own uplink, so that the
@@ -17,7 +17,7 @@ import (
 type Pong struct {
 	// PingTime repeats the time in the ping, which is on the clock of the ping's sender.
 	PingTime clock.Instant
-	// HasRoute is true if the relay reaches a leader.
+	// HasRoute is true if the relay has a connection to the leader itself.
 	HasRoute bool
 }
 
@@ -42,12 +42,12 @@ type relayConn struct {
 	bypassDuration time.Duration
 	// routeLossAt is when the relay began to report no route, or clock.Never.
 	routeLossAt clock.Instant
-	comparison  routeComparison
+	delayCheck  relayDelayCheck
 }
 
 var noRelayConn = relayConn{
 	latency: phi.NewModel(relayLatencyBounds), roundTrip: phi.NewModel(relayRoundTripBounds),
-	pingAt: clock.Never, bypassAt: clock.Never, routeLossAt: clock.Never, comparison: routeComparison{pingedAt: clock.Never, bypassAt: clock.Never},
+	pingAt: clock.Never, bypassAt: clock.Never, routeLossAt: clock.Never, delayCheck: relayDelayCheck{pingedAt: clock.Never},
 }
 
 // observeLateReply postpones what is scheduled for a responsive relay.
@@ -60,7 +60,7 @@ func (r *relayConn) observeLateReply(now clock.Instant) {
 }
 
 func (r *relayConn) getDeadline() clock.Instant {
-	return min(r.pingAt, r.bypassAt, r.comparison.bypassAt)
+	return min(r.pingAt, r.bypassAt)
 }
 
 // SetRelay names the relay for new appends, or none if name is empty. The connection to any other
@@ -97,32 +97,21 @@ func (f *Forwarder[Token]) closeDrainedRelay() {
 	}
 }
 
-// SubmitForGateway is Submit on a relay, for an append that gateway sent. That append takes no
-// further relay, so routes cannot form a cycle when member lists differ.
-func (f *Forwarder[Token]) SubmitForGateway(now clock.Instant, gateway string, request Request, token Token) {
-	f.relayingUntil = now.Add(relayingDuration)
-	request.Origin = Origin{Gateway: gateway, Attempt: request.ID.Attempt}
-	chain.DetachIfDependent(&request.Append, request.ChainPosition)
-	f.admitAttempt(now, &attempt[Token]{operation: request.Operation, deadline: now.Add(request.Timeout), token: token})
-}
-
 // AnswerPing returns this member's answer, as a relay, to a ping that carries pingTime.
 func (f *Forwarder[Token]) AnswerPing(pingTime clock.Instant) Pong {
-	return Pong{PingTime: pingTime, HasRoute: f.route.exists() && !f.isClosed}
+	return Pong{PingTime: pingTime, HasRoute: f.route.isDirect() && !f.isClosed}
 }
 
-// ReceiveRelayReply is ReceiveReply for the relay. A relay can answer only the copies that it was
+// ReceiveRelayReply is ReceiveBlockReply for the relay. A relay can answer only the copies that it was
 // sent, and its replies prove nothing else about the log. A receipt or a conflict without the
 // leader's tag answers nothing, and causes a bypass.
-func (f *Forwarder[Token]) ReceiveRelayReply(now clock.Instant, reply Reply) {
-	isTimely := false
-	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.wasRelayed && reply.ID.Number == 1 {
-		isTimely = a.copyCount == 1 && now.Sub(a.sentAt) < min(f.relay.latency.GetTimeout(), lateReplyTimeout)
-		f.observeProgress(now, a, &reply)
-		f.handleRelayReply(now, a, reply)
-		f.dispatchAppends(now)
+func (f *Forwarder[Token]) ReceiveRelayReply(now clock.Instant, reply *block.Reply) {
+	timeout := min(f.relay.latency.GetTimeout(), lateReplyTimeout)
+	latency, isFirstAnswer := f.applyReply(now, reply, true)
+	if isFirstAnswer {
+		f.relay.latency.Observe(latency)
 	}
-	if isTimely {
+	if isFirstAnswer && latency < timeout {
 		f.recordRelayContact(now)
 	} else {
 		f.relay.observeLateReply(now)
@@ -130,27 +119,15 @@ func (f *Forwarder[Token]) ReceiveRelayReply(now clock.Instant, reply Reply) {
 	f.closeDrainedRelay()
 }
 
-func (f *Forwarder[Token]) handleRelayReply(now clock.Instant, a *attempt[Token], reply Reply) {
-	switch {
-	case !f.authenticator.isAuthentic(a.id, a.operation.Append, reply.Outcome):
-		// Without isRelayed, the attempt was already resent, and the connection may be closed.
-		if a.isRelayed {
-			f.bypassRelay(now)
-		}
-	case !a.markAnswered(1):
-	case reply.Problem == nil:
-		if a.copyCount == 1 {
-			f.relay.latency.Observe(now.Sub(a.sentAt))
-		}
-		f.finishAttempt(a, Outcome{Receipt: reply.Receipt})
-	default:
-		isHedged := a.isHedged()
-		f.pending.setRelayed(a, false)
-		// A hedge's answer was not acted on, and a change of the route did not resend it.
-		if f.handleProblem(now, a, reply); isHedged && f.pending.byID[a.id] != nil {
-			f.sendCopy(now, a)
+// isAuthentic reports whether the relay's run may answer parts, which are its transmissions.
+func (f *Forwarder[Token]) isAuthentic(run *block.Run, parts []runPart[Token]) bool {
+	f.fingerprints = f.fingerprints[:0]
+	for _, part := range parts {
+		for i := range part.transmissions {
+			f.fingerprints = append(f.fingerprints, part.transmissions[i].fingerprint)
 		}
 	}
+	return f.authenticator.IsAuthentic(run, f.fingerprints)
 }
 
 // ReceivePong handles the relay's answer to a ping.
@@ -172,11 +149,11 @@ func (f *Forwarder[Token]) ReceivePong(now clock.Instant, pong Pong) {
 	case pong.HasRoute:
 		relay.isResponsive = relay.isResponsive || isNear && now >= relay.bypassEnd
 		relay.routeLossAt = clock.Never
-		f.startRouteComparison(now)
+		f.startDelayCheck(now)
 	case relay.isResponsive:
 		relay.routeLossAt = min(relay.routeLossAt, now)
 		f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
-		if f.route.isDirect() && f.router.findConn(f.route.voter).lastMessageAt > max(relay.routeLossAt, f.routeStart).Add(relayRouteDelay) {
+		if f.route.exists() && f.router.findConn(f.route.voter).lastMessageAt > max(relay.routeLossAt, f.routeStart).Add(relayRouteDelay) {
 			f.bypassRelay(now)
 		}
 	}
@@ -197,18 +174,7 @@ func (f *Forwarder[Token]) canRelay(a *attempt[Token]) bool {
 	return a.mayUseRelay && a.copyCount == 0 && f.IsRelayUsable()
 }
 
-func (f *Forwarder[Token]) sendToRelay(now clock.Instant, a *attempt[Token]) {
-	f.effects.RelaySends = append(f.effects.RelaySends, f.buildRequest(now, a))
-	a.wasRelayed = true
-	f.pending.setRelayed(a, true)
-	f.hedgeBudget.RecordRequest()
-	if f.relay.bypassAt == clock.Never && f.relay.pingAt == clock.Never {
-		f.relay.pingAt = now.Add(relayPingDelay)
-	}
-}
-
 func (f *Forwarder[Token]) tickRelay(now clock.Instant) {
-	f.tickRouteComparison(now)
 	relay := &f.relay
 	switch {
 	case clock.MeasurePause(now, relay.bypassAt) > 0 && !relay.isBypassPostponed:
@@ -235,14 +201,15 @@ func (f *Forwarder[Token]) bypassRelay(now clock.Instant) {
 	}
 	relay.bypassDuration = bypassBackoff.GetDelay(relay.bypassDuration)
 	relay.bypassEnd = now.Add(relay.bypassDuration)
-	relay.isResponsive, relay.pingAt, relay.bypassAt, relay.comparison = false, relay.bypassEnd, clock.Never, noRelayConn.comparison
+	relay.isResponsive, relay.pingAt, relay.bypassAt, relay.delayCheck = false, relay.bypassEnd, clock.Never, noRelayConn.delayCheck
+	f.releaseRelayBlocks()
 	if f.pending.relayedCount == 0 {
 		return
 	}
 	for _, a := range f.pending.listInOrder() {
 		if a.isRelayed {
 			f.pending.setRelayed(a, false)
-			f.sendCopy(now, a)
+			f.resendAttempt(now, a)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -25,6 +26,7 @@ type voterConn struct {
 	// view is the voter's latest announcement on this connection.
 	view          Announcement
 	lastMessageAt clock.Instant
+	roundTrip     time.Duration
 	// stallAt is when the connection is closed unless the voter sends a message, or clock.Never.
 	stallAt clock.Instant
 	// pingedAt is when the oldest unanswered ping was sent. probeAt is when the connection's TCP

@@ -16,8 +16,8 @@ const (
 	// DefaultMaxPendingBytes lets one member hold 70,000 appends a second of 1 KB through a
 	// failover of 1.3 s.
 	DefaultMaxPendingBytes = 128 << 20
-	// attemptOverheadBytes is charged for an attempt's bookkeeping, so that small ones are not free.
-	attemptOverheadBytes = 256
+	// quorumWait is how long an append that WaitsForCapacity outlasts the loss of the quorum.
+	quorumWait = 5 * time.Second
 	// A copy's timeout ends before the deadline by an eighth of the remaining time, at most
 	// maxReplyMargin, so that a refusal at the timeout arrives before the attempt ends as unknown.
 	replyMarginDivisor = 8
@@ -25,6 +25,27 @@ const (
 	// callerCheckDelay is the wait from which an append is dropped if its caller has gone. Without a backlog, a
 	// client that closes only its sending side therefore gets its receipt.
 	callerCheckDelay = 100 * time.Millisecond
+	// A refusal states a multiple of retryDelayStep, up to maxRetryDelay, because the overload may end at any time.
+	retryDelayStep = 100 * time.Millisecond
+	maxRetryDelay  = 2 * time.Second
+	// maxUnusedAttemptCount and maxRetainedEffectCount bound the memory that is kept for reuse.
+	maxUnusedAttemptCount  = 16 << 10
+	maxRetainedEffectCount = 4 << 10
+)
+
+// Blocks.
+const (
+	// With minSteppedCount pending attempts, a member forms blocks stepsPerLatency times within the latency of an append.
+	minSteppedCount = 6
+	stepsPerLatency = 3
+	// maxStepInterval bounds the latency that a step adds.
+	maxStepInterval = 8 * time.Millisecond
+	// Each latency sample has a weight of 1/latencySmoothing.
+	latencySmoothing = 16
+	// fullStepBytes fill the largest packet, so waiting for more appends would save none.
+	fullStepBytes = 96 << 10
+	// A block that is unanswered lostBlockDelay after its last deadline no longer counts as in flight.
+	lostBlockDelay = 5 * time.Second
 )
 
 // retryBackoff starts low, so that a brief refusal adds little latency.
@@ -80,15 +101,6 @@ const (
 	// would only delay the other users of a relay.
 	bulkBytes    = 2 << 20
 	bulkInterval = 500 * time.Millisecond
-	// While the leader is busy, a member writes to it flushesPerRoundTrip times within the latency
-	// of an append. The added delay is then the same small share on any network.
-	flushesPerRoundTrip = 4
-	// maxFlushInterval bounds the latency that merged writes add.
-	maxFlushInterval = 20 * time.Millisecond
-	// A relay also does so for relayingDuration after each append of another gateway.
-	relayingDuration = 100 * time.Millisecond
-	// Each latency sample has a weight of 1/latencySmoothing.
-	latencySmoothing = 32
 )
 
 // Relays.
@@ -115,11 +127,8 @@ const (
 	// gatewaysPerRelay is how many gateways of one host share a relay.
 	gatewaysPerRelay = 32
 
-	// The next comparison waits for comparisonInterval, or for slowLeaderInterval without a budget for
-	// hedges or after a late answer of the leader. The relays' connections then hold a backlog, which a
-	// direct copy would overtake.
-	comparisonInterval = 100 * time.Millisecond
-	slowLeaderInterval = time.Second
+	// An append is overdue at the relay after minRelayDelay plus twice the latency that the leader states.
+	minRelayDelay = 60 * time.Millisecond
 )
 
 var (

@@ -16,6 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/detect/slowgateway"
 	"github.com/quorlog/quorlog/internal/net/rawtimer"
 	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/write/block"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
 
@@ -36,6 +37,8 @@ type ClientConfig struct {
 	MaxPendingBytes   int
 	ClientWindowBytes int
 	RelayMode         RelayMode
+	// MaySuspendProcess lets a process with one thread sleep between its steps under load. It suits gateways, which have no other urgent work.
+	MaySuspendProcess bool
 	Logger            *slog.Logger
 }
 
@@ -43,7 +46,7 @@ type ClientConfig struct {
 // service.RequestFinder and service.CommitConfirmer, and is safe for concurrent use.
 type Client struct {
 	config        ClientConfig
-	receiptKey    forward.ReceiptKey
+	receiptKey    block.ReceiptKey
 	votersChanged notify.Signal
 	confirmations confirmationRounds
 	// log is nil until SetLog.
@@ -56,14 +59,15 @@ type Client struct {
 	// leaderSeenAt is about when a leader was last known, or the start.
 	leaderSeenAt clock.Instant
 	relay        relayPeer
-	pacer        flushPacer
-	verdict      slowgateway.HealthStatus
+	steps        stepState
+	// localServer is nil except on a voter, whose own blocks take no connection.
+	localServer *Server
+	verdict     slowgateway.HealthStatus
 	// slowEvidence is the last argument of ReportSlowness.
 	slowEvidence string
-	// timer fires at timerDeadline, which is never after the deadline of forwarder or pacer. It is nil until Run.
+	// timer fires at timerDeadline, which is never after the deadline of forwarder. It is nil until Run.
 	timer         *rawtimer.Timer
 	timerDeadline clock.Instant
-	lastSendAt    clock.Instant
 }
 
 // completion receives an attempt's result.
@@ -90,6 +94,7 @@ func NewClient(config ClientConfig) *Client {
 		peers:         map[string]*voterPeer{},
 		relay:         relayPeer{targetChanged: notify.NewSignal()},
 		leaderSeenAt:  clock.Now(),
+		steps:         stepState{due: notify.NewSignal()},
 	}
 }
 
@@ -110,6 +115,7 @@ func (c *Client) Run(ctx context.Context) {
 	var peers sync.WaitGroup
 	defer peers.Wait()
 	peers.Go(func() { c.maintainRelayConnection(ctx) })
+	peers.Go(func() { c.runSteps(ctx) })
 	c.RefreshVoters()
 	for {
 		select {
@@ -131,27 +137,21 @@ func (c *Client) handleTimer() {
 }
 
 // Close fails the pending requests and all later ones. An append that may commit gets problem.OutcomeUnknown.
-func (c *Client) Close() { c.applyInput(func(clock.Instant) { c.forwarder.Close() }) }
+func (c *Client) Close() { c.applyInput(func(now clock.Instant) { c.forwarder.Close(now) }) }
 
 // RefreshVoters makes the client redial disconnected voters at once. It never blocks.
 func (c *Client) RefreshVoters() { c.votersChanged.Notify() }
 
 // Append implements service.Appender. An append that was resent after a failure can get
-// Receipt.Duplicate from its own first copy; see forward.Forwarder.ReceiveReply.
+// Receipt.Duplicate from its own first copy; see the outcomes in package forward.
 func (c *Client) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
 	c.AppendInChain(request, chain.Position{}, deadline, callback)
 }
 
 // AppendInChain implements chain.Appender.
 func (c *Client) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
-	c.submitOperation(forward.Operation{Kind: forward.KindAppend, Append: request, ChainPosition: position}, deadline, appendCompletion(callback))
-}
-
-// AppendAfterLocalCopy is AppendInChain through forward.Forwarder.SubmitAfterLocalCopy.
-func (c *Client) AppendAfterLocalCopy(request event.Append, position chain.Position, deadline time.Time, localErr error, callback service.AppendCallback) {
-	operation := forward.Operation{Kind: forward.KindAppend, Append: request, ChainPosition: position}
 	c.applyInput(func(now clock.Instant) {
-		c.forwarder.SubmitAfterLocalCopy(now, operation, clock.FromTime(deadline), localErr, appendCompletion(callback))
+		c.forwarder.SubmitAppend(now, &block.Entry{Append: request, ChainPosition: position}, clock.FromTime(deadline), appendCompletion(callback))
 	})
 }
 
@@ -172,55 +172,4 @@ func (c *Client) GetEndOffset() event.Offset {
 
 func (c *Client) submitOperation(operation forward.Operation, deadline time.Time, receiver completion) {
 	c.applyInput(func(now clock.Instant) { c.forwarder.Submit(now, operation, clock.FromTime(deadline), receiver) })
-}
-
-// applyInput runs input under the mutex, and then performs the forwarder's effects.
-func (c *Client) applyInput(input func(now clock.Instant)) {
-	work := deferredWorkPool.Get().(*deferredWork)
-	c.mutex.Lock()
-	now := clock.Now()
-	input(now)
-	c.queueEffects(now, work)
-	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
-	if deadline := min(c.forwarder.NextDeadline(), c.pacer.getDeadline()); deadline < c.timerDeadline && c.timer != nil {
-		c.timerDeadline = deadline
-		c.timer.Reset(deadline.Sub(now))
-	}
-	c.mutex.Unlock()
-	work.flushAndComplete()
-	deferredWorkPool.Put(work)
-}
-
-func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
-	effects := c.forwarder.TakeEffects()
-	for i := range effects.Sends {
-		peer := c.peers[effects.Sends[i].Voter]
-		if request := &effects.Sends[i].Request; !request.Append.IsOnlyCopy {
-			request.SendTime = peer.clock.convertTime(now)
-		}
-		queueMessage(peer.conn, kindRequest, encodeRequest, effects.Sends[i].Request)
-		c.pacer.addRequest(peer.conn, work)
-	}
-	c.pacer.flushIfDue(now, c.forwarder.GetFlushInterval(now), work)
-	c.queueRelayEffects(now, &effects, work)
-	pingKind := kindPing
-	if effects.ArePingsUrgent {
-		pingKind = kindUrgentPing
-	}
-	for _, voter := range effects.Pings {
-		conn := c.peers[voter].conn
-		_ = conn.Queue(pingKind) // A ping that cannot be queued is unanswered, which ends the connection.
-		work.addFlush(conn)
-	}
-	for _, voter := range effects.Redials {
-		c.peers[voter].disconnect(errStalled)
-	}
-	if len(work.flushes) > 0 {
-		work.isBurst, c.lastSendAt = now.Sub(c.lastSendAt) < burstInterval, now
-	}
-	work.results, work.isMarked = append(work.results, effects.Results...), c.forwarder.IsLeaderMarking(now)
-	// The forwarder reuses these slices, which would keep payloads and callbacks reachable.
-	clear(effects.Sends)
-	clear(effects.RelaySends)
-	clear(effects.Results)
 }

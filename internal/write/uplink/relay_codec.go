@@ -10,10 +10,12 @@ import (
 // The frames of transport.ChannelRelay, whose handshake has the version:
 //
 //	to the relay    ping     time u64
-//	                request  as on transport.ChannelUplink, and only with forward.KindAppend
+//	                block    as on transport.ChannelUplink
 //	from the relay  pong     the ping's time u64 | has route bool |
 //	                         if the relay has a leader: leader hash u64
-//	                reply    as on transport.ChannelUplink; from wire version 4, a marked reply while the leader marks the relay's
+//	                block reply  as on transport.ChannelUplink
+//
+// A relay answers the pings of a gateway of wire version 3 without a route, so that gateway sends it nothing else.
 const (
 	kindRelayPing transport.Kind = iota + 32
 	kindPong

@@ -14,7 +14,9 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/write/block"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
 
@@ -117,6 +119,9 @@ func (c *Client) runRelayConnection(ctx context.Context, target service.Endpoint
 		return err
 	}
 	defer conn.Abort()
+	if conn.Version() < wire.Version4 {
+		return fmt.Errorf("the relay has wire version %d, expected %d", conn.Version(), wire.Version4)
+	}
 	defer context.AfterFunc(ctx, conn.Abort)()
 	c.applyInput(func(now clock.Instant) {
 		c.relay.conn, c.relay.isAdmitted = conn, false
@@ -126,19 +131,19 @@ func (c *Client) runRelayConnection(ctx context.Context, target service.Endpoint
 		c.relay.conn = nil
 		c.forwarder.DisconnectRelay(now)
 	})
-	for err == nil {
+	for reply := new(block.Reply); err == nil; {
 		var frame transport.Frame
 		if frame, err = conn.Receive(); err == nil {
-			err = c.handleRelayFrame(frame)
+			err = c.handleRelayFrame(frame, reply)
 		}
 	}
 	return err
 }
 
-func (c *Client) handleRelayFrame(frame transport.Frame) error {
+func (c *Client) handleRelayFrame(frame transport.Frame, reply *block.Reply) error {
 	switch frame.Kind {
-	case kindReply, kindMarkedReply:
-		reply, err := decodeReplyFrame(frame)
+	case kindBlockReply:
+		err := reply.Decode(frame.Payload)
 		if err == nil {
 			c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveRelayReply(now, reply) })
 		}
@@ -172,18 +177,4 @@ func (c *Client) getLeaderHashLocked() uint64 {
 		return 0
 	}
 	return xxh3.HashStringSeed(leadership.Leader+"="+c.peers[leadership.Leader].getAddress(), uint64(leadership.Term))
-}
-
-func (c *Client) queueRelayEffects(now clock.Instant, effects *forward.Effects[completion], work *deferredWork) {
-	for i := range effects.RelaySends {
-		queueMessage(c.relay.conn, kindRequest, encodeRequest, effects.RelaySends[i])
-		work.addFlush(c.relay.conn)
-	}
-	if effects.PingsRelay {
-		queueMessage(c.relay.conn, kindRelayPing, encodeInstant, now)
-		work.addFlush(c.relay.conn)
-	}
-	if effects.ClosesRelay {
-		c.relay.conn.Abort()
-	}
 }

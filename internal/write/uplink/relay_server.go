@@ -6,6 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/write/block"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
 
@@ -26,19 +27,12 @@ func (c *Client) ServeRelay(conn *transport.Conn) {
 
 func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame) error {
 	switch frame.Kind {
-	case kindRequest:
-		request, err := decodeRequest(frame.Payload)
-		if err != nil {
-			return err
-		}
-		if request.Kind != forward.KindAppend {
-			return fmt.Errorf("operation %d is not an append", request.Kind)
-		}
-		receiver := &peerCompletion{conn: conn, id: request.ID}
-		c.applyInput(func(now clock.Instant) {
-			c.forwarder.SubmitForGateway(now, conn.Peer().Name, request, receiver)
+	case kindBlock:
+		return decodeBlockFrame(frame.Payload, func(received *block.Block) {
+			c.applyInput(func(now clock.Instant) {
+				c.forwarder.SubmitPeerBlock(now, conn.Peer().Name, received, blockSender{conn})
+			})
 		})
-		return nil
 	case kindRelayPing:
 		pingTime, err := decodeInstant(frame.Payload)
 		if err != nil {
@@ -46,7 +40,9 @@ func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame)
 		}
 		c.mutex.Lock()
 		pong := relayPong{Pong: c.forwarder.AnswerPing(pingTime)}
-		pong.HasRoute = pong.HasRoute && c.slowEvidence == ""
+		// Only members of one wire version can check each other's tags.
+		pong.HasRoute = pong.HasRoute && c.slowEvidence == "" && conn.Version() >= wire.Version4 &&
+			c.peers[c.forwarder.GetLeadership().Leader].conn.Version() >= wire.Version4
 		pong.leaderHash = c.getLeaderHashLocked()
 		c.mutex.Unlock()
 		queueMessage(conn, kindPong, encodePong, pong)
@@ -56,21 +52,15 @@ func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame)
 	return fmt.Errorf("unexpected frame kind %d", frame.Kind)
 }
 
-// peerCompletion queues the reply to another member's request. deferredWork flushes conn once for
-// all results of one input.
-type peerCompletion struct {
-	conn     *transport.Conn
-	id       forward.TransmissionID
-	isMarked bool
+// submitPeerBlock takes a block with IsIndirect.
+func (c *Client) submitPeerBlock(received *block.Block, sender block.Sender) {
+	c.applyInput(func(now clock.Instant) { c.forwarder.SubmitPeerBlock(now, "", received, sender) })
 }
 
-func (p *peerCompletion) complete(outcome forward.Outcome) {
-	if outcome.Problem != nil {
-		p.conn.CopyNextFrames()
-	}
-	kind := kindReply
-	if p.isMarked && p.conn.Version() >= wire.Version4 {
-		kind = kindMarkedReply
-	}
-	queueMessage(p.conn, kind, encodeReply, forward.Reply{ID: p.id, Outcome: outcome})
+// peerCompletion sends the reply to another member's query.
+type peerCompletion struct {
+	conn *transport.Conn
+	id   forward.TransmissionID
 }
+
+func (p *peerCompletion) complete(outcome forward.Outcome) { sendReply(p.conn, p.id, outcome) }

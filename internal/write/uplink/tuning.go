@@ -11,6 +11,8 @@ import (
 const (
 	// dialTimeout outlasts a tolerated pause of the voter, and ends before TCP's backoff grows.
 	dialTimeout = 2 * time.Second
+	// dialRoundTripCount covers TCP, TLS and the handshake.
+	dialRoundTripCount = 3
 	// A needed voter that does not answer a SYN is redialed after minConnectTimeout, because TCP
 	// repeats a SYN only after a second. The timeout grows by 1/connectTimeoutGrowth each time, so that
 	// it comes to exceed any round trip.
@@ -57,17 +59,13 @@ const (
 
 // Requests and replies.
 const (
-	// burstInterval separates a lone request, which is written on the caller's goroutine, from a
-	// burst, whose requests share the writes of a background goroutine.
+	// burstInterval separates a lone append, which is written on the caller's goroutine, from a
+	// burst, whose appends share a block.
 	burstInterval = 100 * time.Microsecond
 	// voterClockWindow is how long a voter's fastest statement of its clock counts at least. Clocks drift by milliseconds in that time.
 	voterClockWindow = 10 * time.Second
-	// maxPacedBytes fills the largest packet, so waiting for more requests would save none.
-	maxPacedBytes = 56 << 10
 	// maxConcurrentQueries bounds the goroutines that one connection occupies.
 	maxConcurrentQueries = 1024
-	// maxReplyGroupCount bounds the replies that a connection buffers.
-	maxReplyGroupCount = 512
 	// receiptKeyRetention is the least time for which a key outlasts its connection.
 	receiptKeyRetention = 24 * time.Hour
 )

@@ -149,6 +149,7 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 	if err != nil {
 		return false, err
 	}
+	dialedAt := clock.Now()
 	conn, err := c.dialMember(ctx, voter, transport.ChannelUplink, connectTimeout)
 	if err != nil {
 		return false, err
@@ -164,6 +165,7 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 		default:
 		}
 		c.forwarder.Connect(now, peer.name)
+		c.forwarder.SetRoundTrip(peer.name, now.Sub(dialedAt)/dialRoundTripCount)
 	})
 	cancel(c.receiveFrames(conn, peer.name, processNonce))
 	c.applyInput(func(now clock.Instant) {

@@ -4,84 +4,69 @@ import (
 	"fmt"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
-	"github.com/quorlog/quorlog/internal/base/memory/capacity"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
-	"github.com/quorlog/quorlog/internal/write/forward"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 func (c *Client) receiveFrames(conn *transport.Conn, voter string, processNonce uint64) error {
-	// The replies of one read share one acquisition of the mutex.
-	var replies []forward.Reply
-	deliverReplies := func(now clock.Instant) {
-		for _, reply := range replies {
-			c.forwarder.ReceiveReply(now, voter, reply)
-		}
-		replies = replies[:0]
-	}
-	for {
+	for reply := new(block.Reply); ; {
 		frame, err := conn.Receive()
 		if err != nil {
 			return err
 		}
-		switch frame.Kind {
-		case kindReply, kindMarkedReply:
-			reply, err := decodeReplyFrame(frame)
-			if err != nil {
-				return err
-			}
-			if replies = append(replies, reply); !conn.HasBufferedFrame() || len(replies) == maxReplyGroupCount {
-				c.applyInput(deliverReplies)
-			}
-		case kindClock:
-			stated, err := decodeInstant(frame.Payload)
-			if err != nil {
-				return err
-			}
-			c.applyInput(func(now clock.Instant) {
-				c.peers[voter].clock.observeStatement(now, stated)
-				deliverReplies(now)
-			})
-		case kindAnnouncement:
-			received, err := c.verifyAnnouncement(frame.Payload)
-			if err != nil {
-				return err
-			}
-			if processNonce != 0 && !received.clusterID.IsZero() && received.incarnationNonce != processNonce {
-				return errUnacceptedProcess
-			}
-			c.applyInput(func(now clock.Instant) {
-				deliverReplies(now)
-				err = c.deliverAnnouncement(now, voter, received)
-			})
-			if replies = capacity.Trim(replies); err != nil {
-				return err
-			}
-		case kindProbe:
-			if len(replies) > 0 {
-				c.applyInput(deliverReplies)
-			}
-			if err := c.echoProbe(conn, voter, frame.Payload); err != nil {
-				return err
-			}
-		case kindLogPositionReply, kindLogPositionUnreadable:
-			// A voter that cannot read the batch from its archive repeats the requested position. Equal cluster IDs then stand for the comparison.
-			stated, err := decodeLogPosition(frame.Payload)
-			if err != nil {
-				return err
-			}
-			c.applyInput(func(now clock.Instant) {
-				deliverReplies(now)
-				if err = c.checkLogPositionReplyLocked(c.peers[voter], stated); err == nil {
-					err = c.deliverAnnouncement(now, voter, c.peers[voter].admission.latest)
-				}
-			})
-			if err != nil {
-				return err
-			}
-		default:
-			return fmt.Errorf("unexpected frame kind %d", frame.Kind)
+		isAppendReply, err := decodeAppendReply(frame, reply)
+		if err == nil && isAppendReply {
+			c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveBlockReply(now, voter, reply) })
+		} else if err == nil {
+			err = c.handleVoterFrame(conn, voter, processNonce, frame)
+		}
+		if err != nil {
+			return err
 		}
 	}
+}
+
+func (c *Client) handleVoterFrame(conn *transport.Conn, voter string, processNonce uint64, frame transport.Frame) error {
+	switch frame.Kind {
+	case kindReply, kindMarkedReply:
+		reply, err := decodeReply(frame.Payload)
+		if err == nil {
+			c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveReply(now, voter, reply) })
+		}
+		return err
+	case kindClock:
+		stated, err := decodeInstant(frame.Payload)
+		if err == nil {
+			c.applyInput(func(now clock.Instant) { c.peers[voter].clock.observeStatement(now, stated) })
+		}
+		return err
+	case kindAnnouncement:
+		received, err := c.verifyAnnouncement(frame.Payload)
+		if err != nil {
+			return err
+		}
+		if processNonce != 0 && !received.clusterID.IsZero() && received.incarnationNonce != processNonce {
+			return errUnacceptedProcess
+		}
+		c.applyInput(func(now clock.Instant) { err = c.deliverAnnouncement(now, voter, received) })
+		return err
+	case kindProbe:
+		return c.echoProbe(conn, voter, frame.Payload)
+	case kindLogPositionReply, kindLogPositionUnreadable:
+		// A voter that cannot read the batch from its archive repeats the requested position. Equal cluster IDs then stand for the comparison.
+		stated, err := decodeLogPosition(frame.Payload)
+		if err != nil {
+			return err
+		}
+		c.applyInput(func(now clock.Instant) {
+			if err = c.checkLogPositionReplyLocked(c.peers[voter], stated); err == nil {
+				err = c.deliverAnnouncement(now, voter, c.peers[voter].admission.latest)
+			}
+		})
+		return err
+	}
+	return fmt.Errorf("unexpected frame kind %d", frame.Kind)
 }
 
 // verifyAnnouncement returns an empty view unless the voter is known to be in this member's cluster.
@@ -106,6 +91,9 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 		c.leaderSeenAt = now
 	}
 	c.forwarder.ReceiveAnnouncement(now, voter, view)
+	if c.peers[voter].conn.Version() < wire.Version4 {
+		c.forwarder.ReceiveBlockReply(now, voter, &block.Reply{}) // That version states no credit.
+	}
 	c.recordAssignmentsLocked(voter, admitted)
 	c.checkLeaderProcessLocked(now, voter, admitted)
 	if voter == view.Leader {
@@ -124,10 +112,4 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 		leader.redialNow.Notify()
 	}
 	return nil
-}
-
-func decodeReplyFrame(frame transport.Frame) (forward.Reply, error) {
-	reply, err := decodeReply(frame.Payload)
-	reply.IsMarked = frame.Kind == kindMarkedReply
-	return reply, err
 }

@@ -1,0 +1,149 @@
+package uplink
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/write/block"
+	"github.com/quorlog/quorlog/internal/write/forward"
+)
+
+// deferredWork is the part of the effects that runs after the mutex is released.
+type deferredWork struct {
+	effects forward.Effects[completion]
+	// blockConns has the connection of each block, or nil for localServer.
+	blockConns  []*transport.Conn
+	localServer *Server
+	flushes     []*transport.Conn
+}
+
+var deferredWorkPool = sync.Pool{New: func() any { return new(deferredWork) }}
+
+// applyInput runs input under the mutex, and then performs the forwarder's effects.
+func (c *Client) applyInput(input func(now clock.Instant)) {
+	c.mutex.Lock()
+	now := clock.Now()
+	input(now)
+	c.unlockAndPerform(now, c.requestStepLocked(now))
+}
+
+// unlockAndPerform first forms blocks if hasStep is set.
+func (c *Client) unlockAndPerform(now clock.Instant, hasStep bool) {
+	if hasStep {
+		c.steps.isSending, c.steps.lastStepAt = true, now
+		c.forwarder.FormBlocks(now)
+	}
+	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
+	if deadline := c.forwarder.NextDeadline(); deadline < c.timerDeadline && c.timer != nil {
+		c.timerDeadline = deadline
+		c.timer.Reset(deadline.Sub(now))
+	}
+	if !hasStep && !c.forwarder.HasEffects() {
+		c.mutex.Unlock()
+		return
+	}
+	work := deferredWorkPool.Get().(*deferredWork)
+	c.forwarder.TakeEffects(&work.effects)
+	c.addressBlocksLocked(now, work)
+	c.queueMessagesLocked(now, work)
+	c.mutex.Unlock()
+
+	work.sendBlocks(localSender{c})
+	if hasStep {
+		c.finishSending()
+	}
+	work.flushAndComplete()
+	deferredWorkPool.Put(work)
+}
+
+func (c *Client) addressBlocksLocked(now clock.Instant, work *deferredWork) {
+	work.localServer = c.localServer
+	for i := range work.effects.Blocks {
+		send, conn := &work.effects.Blocks[i], c.relay.conn
+		if c.localServer != nil && send.Voter == c.config.Dialer.Identity.Name {
+			conn = nil
+		} else if peer := c.peers[send.Voter]; peer != nil {
+			conn, send.Block.SendTime = peer.conn, peer.clock.convertTime(now)
+		}
+		work.blockConns = append(work.blockConns, conn)
+	}
+}
+
+func (c *Client) queueMessagesLocked(now clock.Instant, work *deferredWork) {
+	effects := &work.effects
+	for i := range effects.Sends {
+		conn := c.peers[effects.Sends[i].Voter].conn
+		queueMessage(conn, kindRequest, encodeRequest, effects.Sends[i].Request)
+		work.addFlush(conn)
+	}
+	if effects.PingsRelay {
+		queueMessage(c.relay.conn, kindRelayPing, encodeInstant, now)
+		work.addFlush(c.relay.conn)
+	}
+	if effects.ClosesRelay {
+		c.relay.conn.Abort()
+	}
+	pingKind := kindPing
+	if effects.ArePingsUrgent {
+		pingKind = kindUrgentPing
+	}
+	for _, voter := range effects.Pings {
+		conn := c.peers[voter].conn
+		_ = conn.Queue(pingKind) // A ping that cannot be queued is unanswered, which ends the connection.
+		work.addFlush(conn)
+	}
+	for _, voter := range effects.Redials {
+		c.peers[voter].disconnect(errStalled)
+	}
+}
+
+func (w *deferredWork) addFlush(conn *transport.Conn) {
+	if !slices.Contains(w.flushes, conn) {
+		w.flushes = append(w.flushes, conn)
+	}
+}
+
+// sendBlocks leaves the compression of a gateway's blocks to its relay, which has more events to combine.
+func (w *deferredWork) sendBlocks(sender block.Sender) {
+	for i, conn := range w.blockConns {
+		if send := &w.effects.Blocks[i]; conn == nil {
+			w.localServer.SubmitLocalBlock(&send.Block, sender)
+		} else {
+			queueBlock(conn, &send.Block, send.Voter != "" && !send.Block.IsIndirect)
+			w.addFlush(conn)
+		}
+	}
+}
+
+func (w *deferredWork) flushAndComplete() {
+	for _, conn := range w.flushes {
+		conn.Flush()
+	}
+	w.effects.PeerReplies.Deliver()
+	for i := range w.effects.Results {
+		result := &w.effects.Results[i]
+		result.Token.complete(result.Outcome)
+	}
+	w.effects.Reset()
+	clear(w.flushes)
+	clear(w.blockConns)
+	w.flushes, w.blockConns, w.localServer = w.flushes[:0], w.blockConns[:0], nil
+}
+
+func (c *Client) setLocalServer(server *Server) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.localServer = server
+}
+
+// localSender is the block.Sender of the blocks that a voter sends to itself.
+type localSender struct{ client *Client }
+
+func (s localSender) QueueReply(reply *block.Reply) {
+	c := s.client
+	c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveBlockReply(now, c.config.Dialer.Identity.Name, reply) })
+}
+
+func (localSender) FlushReplies() {}
