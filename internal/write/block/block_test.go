@@ -100,6 +100,34 @@ func buildBatch(t testing.TB, entries []Entry) event.Batch {
 	return batch
 }
 
+func joinPayloads(entries []Entry) (payloads []byte) {
+	for _, entry := range entries {
+		payloads = append(payloads, entry.Append.Payload...)
+	}
+	return payloads
+}
+
+func TestRepeatedAppendIsInNoFrameUnlessItsBlockIsResent(t *testing.T) {
+	const repeatIndex = 5
+	blockEncoder, fresh := Encoder{SentIDs: new(SentIDs)}, newBlock(2*frameEventCount).Entries
+	encode := func(entries []Entry) []byte {
+		var encoder wire.Encoder
+		blockEncoder.Encode(&encoder, &Block{Entries: entries}, true)
+		return encoder.Buffer
+	}
+	if first := encode(fresh[:frameEventCount]); !bytes.Equal(encode(fresh[:frameEventCount]), first) {
+		t.Error("a resent block has another encoding")
+	}
+	sent := slices.Insert(slices.Clone(fresh[frameEventCount:]), repeatIndex, fresh[0])
+	decoded := decodeBlock(t, encode(sent))
+	buildBatch(t, decoded.Entries)
+	frame, _ := event.AppendPayloadFrame(nil, joinPayloads(fresh[frameEventCount:]))
+	if !bytes.Contains(buildBatch(t, slices.Delete(slices.Clone(decoded.Entries), repeatIndex, repeatIndex+1)), frame) {
+		t.Error("the batch without the duplicate lacks the sender's frame")
+	}
+	requireEqualBlocks(t, decoded, &Block{Entries: sent})
+}
+
 func TestBatchKeepsOnlyTheFramesWhoseAppendsAreComplete(t *testing.T) {
 	const frameCount = 4
 	sent := newBlock(frameCount * frameEventCount)
@@ -118,7 +146,7 @@ func TestBatchKeepsOnlyTheFramesWhoseAppendsAreComplete(t *testing.T) {
 	} {
 		batch, keptCount := buildBatch(t, test.entries), 0
 		for chunk := range slices.Chunk(entries, frameEventCount) {
-			if frame, _ := event.AppendPayloadFrame(nil, appendPayloads(nil, chunk)); bytes.Contains(batch, frame) {
+			if frame, _ := event.AppendPayloadFrame(nil, joinPayloads(chunk)); bytes.Contains(batch, frame) {
 				keptCount++
 			}
 		}
@@ -130,7 +158,7 @@ func TestBatchKeepsOnlyTheFramesWhoseAppendsAreComplete(t *testing.T) {
 
 func TestInvalidFramesAreRejected(t *testing.T) {
 	sent := newBlock(frameEventCount)
-	payloads := appendPayloads(nil, sent.Entries)
+	payloads := joinPayloads(sent.Entries)
 	plain := encodeBlock(sent, false)
 	compress := func(payloads []byte) []byte {
 		frame, _ := event.AppendPayloadFrame(nil, payloads)

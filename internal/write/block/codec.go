@@ -20,17 +20,25 @@ const (
 	hasWriter
 	hasTimeout
 	hasOrigin
+	hasPayload
 	isOnlyCopy
-	flagLimit
 )
 
 // Encoder holds reusable memory. The zero value is ready to use. A block is:
 //
 //	first ID u64 | send time u64 | indirect bool | bytes in flight uvarint | entry count uvarint | entry... | chunk...
 //	entry  flags u8 | request ID bytes | event count uvarint | payload length uvarint | after bytes | chain.Position |
-//	       condition bytes | writer bytes | timeout µs uvarint | origin gateway bytes, and ID u64 unless those are empty
+//	       condition bytes | writer bytes | timeout µs uvarint | origin gateway bytes, and ID u64 unless those are empty |
+//	       the payload, which is then in no chunk
 //	chunk  entry count uvarint | frame length uvarint | one Zstandard frame, or with length 0 the payloads themselves
-type Encoder struct{ payloads, frame []byte }
+type Encoder struct {
+	// SentIDs, unless nil, keeps repeated appends out of the frames.
+	SentIDs *SentIDs
+
+	isRepeat        []bool
+	chunked         []*event.Append
+	payloads, frame []byte
+}
 
 // Encode writes block. With mayCompress it compresses a block of enough events, which costs the sender
 // about 3 µs an event, and saves the leader most of that and three quarters of its incoming bytes.
@@ -40,30 +48,40 @@ func (e *Encoder) Encode(encoder *wire.Encoder, block *Block, mayCompress bool) 
 	encoder.PutBool(block.IsIndirect)
 	encoder.PutUvarint(uint64(block.InFlightBytes))
 	encoder.PutUvarint(uint64(len(block.Entries)))
+	e.isRepeat = append(e.isRepeat[:0], make([]bool, len(block.Entries))...)
+	if mayCompress && len(block.Entries) >= frameEventCount {
+		e.SentIDs.markRepeats(block.Entries, e.isRepeat)
+	}
 	previous := new(Entry)
 	for i := range block.Entries {
-		encodeEntry(encoder, &block.Entries[i], previous)
-		previous = &block.Entries[i]
+		entry := &block.Entries[i]
+		encodeEntry(encoder, entry, previous, e.isRepeat[i])
+		if !e.isRepeat[i] {
+			e.chunked = append(e.chunked, &entry.Append)
+		}
+		previous = entry
 	}
-	for entries := block.Entries; len(entries) > 0; {
+	for appends := e.chunked; len(appends) > 0; {
 		count := 0
 		if mayCompress {
-			count = countFrameEntries(entries)
+			count = countFrameAppends(appends)
 		}
 		isCompressed := count > 0
-		if !isCompressed || countFrameEntries(entries[count:]) == 0 {
-			count = len(entries)
+		if !isCompressed || countFrameAppends(appends[count:]) == 0 {
+			count = len(appends)
 		}
-		e.encodeChunk(encoder, entries[:count], isCompressed)
-		entries = entries[count:]
+		e.encodeChunk(encoder, appends[:count], isCompressed)
+		appends = appends[count:]
 	}
+	clear(e.chunked)
+	e.chunked = e.chunked[:0]
 }
 
-// countFrameEntries returns how many of the first entries fill a frame, or 0 if all of them do not.
-func countFrameEntries(entries []Entry) int {
+// countFrameAppends returns how many of the first appends fill a frame, or 0 if all of them do not.
+func countFrameAppends(appends []*event.Append) int {
 	eventCount, byteCount := 0, 0
-	for i := range entries {
-		eventCount, byteCount = eventCount+entries[i].Append.EventCount, byteCount+len(entries[i].Append.Payload)
+	for i, request := range appends {
+		eventCount, byteCount = eventCount+request.EventCount, byteCount+len(request.Payload)
 		if eventCount >= frameEventCount && byteCount >= minFrameBytes {
 			return i + 1
 		}
@@ -71,31 +89,31 @@ func countFrameEntries(entries []Entry) int {
 	return 0
 }
 
-func (e *Encoder) encodeChunk(encoder *wire.Encoder, entries []Entry, isCompressed bool) {
-	encoder.PutUvarint(uint64(len(entries)))
+func (e *Encoder) encodeChunk(encoder *wire.Encoder, appends []*event.Append, isCompressed bool) {
+	encoder.PutUvarint(uint64(len(appends)))
 	if isCompressed {
-		e.payloads = appendPayloads(e.payloads[:0], entries)
+		e.payloads = appendPayloads(e.payloads[:0], appends)
 		e.frame, isCompressed = event.AppendPayloadFrame(e.frame[:0], e.payloads)
 	}
 	if isCompressed {
 		encoder.PutBytes(e.frame)
 	} else {
 		encoder.PutUvarint(0)
-		encoder.Buffer = appendPayloads(encoder.Buffer, entries)
+		encoder.Buffer = appendPayloads(encoder.Buffer, appends)
 	}
 	if cap(e.payloads) > MaxBytes {
-		*e = Encoder{}
+		e.payloads, e.frame = nil, nil
 	}
 }
 
-func appendPayloads(buffer []byte, entries []Entry) []byte {
-	for i := range entries {
-		buffer = append(buffer, entries[i].Append.Payload...)
+func appendPayloads(buffer []byte, appends []*event.Append) []byte {
+	for _, request := range appends {
+		buffer = append(buffer, request.Payload...)
 	}
 	return buffer
 }
 
-func encodeEntry(encoder *wire.Encoder, entry, previous *Entry) {
+func encodeEntry(encoder *wire.Encoder, entry, previous *Entry, includesPayload bool) {
 	request, flagsIndex := &entry.Append, len(encoder.Buffer)
 	encoder.PutUint8(0)
 	setFlag := func(flag byte, isSet bool) bool {
@@ -127,6 +145,9 @@ func encodeEntry(encoder *wire.Encoder, entry, previous *Entry) {
 			encoder.PutUint64(uint64(entry.Origin.ID))
 		}
 	}
+	if setFlag(hasPayload, includesPayload) {
+		encoder.PutRaw(request.Payload)
+	}
 	setFlag(isOnlyCopy, request.IsOnlyCopy)
 }
 
@@ -139,7 +160,10 @@ func decodeDuration(decoder *wire.Decoder) time.Duration {
 }
 
 // Decoder holds reusable memory. The zero value is ready to use.
-type Decoder struct{ payloadLengths []int }
+type Decoder struct{ chunked []chunkedPayload }
+
+// chunkedPayload is the payload of an entry without hasPayload.
+type chunkedPayload struct{ entryIndex, length int }
 
 // Decode replaces block, reuses its Entries, and validates every append. The entries alias encoded,
 // which must not change afterwards. It allocates only for compressed chunks.
@@ -152,11 +176,14 @@ func (d *Decoder) Decode(encoded []byte, block *Block) error {
 		decoder.Failf("the block has %d entries, expected 1 to %d", count, maxEntryCount)
 		return decoder.Err()
 	}
-	block.Entries, d.payloadLengths = slices.Grow(block.Entries[:0], count)[:count], d.payloadLengths[:0]
+	block.Entries, d.chunked = slices.Grow(block.Entries[:0], count)[:count], d.chunked[:0]
 	previous := new(Entry)
 	for i := range block.Entries {
 		length := decodeEntry(decoder, &block.Entries[i], previous)
-		d.payloadLengths, payloadBytes, previous = append(d.payloadLengths, length), payloadBytes+length, &block.Entries[i]
+		payloadBytes, previous = payloadBytes+length, &block.Entries[i]
+		if previous.Append.Payload == nil {
+			d.chunked = append(d.chunked, chunkedPayload{entryIndex: i, length: length})
+		}
 	}
 	if count > 1 && payloadBytes > MaxBytes {
 		decoder.Failf("the block's %d payloads have %d bytes, expected at most %d", count, payloadBytes, MaxBytes)
@@ -178,8 +205,8 @@ func decodeEntry(decoder *wire.Decoder, entry, previous *Entry) (payloadLength i
 	*entry = Entry{Append: event.Append{Writer: previous.Append.Writer, Timeout: previous.Append.Timeout, IsOnlyCopy: flags&isOnlyCopy != 0}}
 	request.RequestID, request.EventCount = decoder.ReadAliasedString(), int(min(decoder.ReadUvarint(), event.MaxPayloadBytes))
 	length := decoder.ReadUvarint()
-	if flags >= flagLimit || length > event.MaxPayloadBytes {
-		decoder.Failf("an entry has the flags %#x and a payload of %d bytes", flags, length)
+	if length > event.MaxPayloadBytes {
+		decoder.Failf("an entry has a payload of %d bytes, expected at most %d", length, event.MaxPayloadBytes)
 		return 0
 	}
 	if flags&hasAfter != 0 {
@@ -206,20 +233,23 @@ func decodeEntry(decoder *wire.Decoder, entry, previous *Entry) (payloadLength i
 	} else if previous.Origin.Gateway != "" {
 		entry.Origin = Origin{Gateway: previous.Origin.Gateway, ID: previous.Origin.ID + 1}
 	}
+	if flags&hasPayload != 0 {
+		request.Payload = decoder.ReadRaw(int(length))
+	}
 	return int(length)
 }
 
 // decodeChunks sets the payloads of entries. All compressed chunks share one allocation.
 func (d *Decoder) decodeChunks(decoder *wire.Decoder, entries []Entry, payloadBytes int) {
 	var buffer []byte
-	for lengths := d.payloadLengths; len(entries) > 0 && decoder.Err() == nil; {
+	for chunked := d.chunked; len(chunked) > 0 && decoder.Err() == nil; {
 		count, compressed, chunkBytes := int(min(decoder.ReadUvarint(), maxEntryCount+1)), decoder.ReadBytes(), 0
-		if count == 0 || count > len(entries) {
-			decoder.Failf("a chunk has %d entries, expected 1 to %d", count, len(entries))
+		if count == 0 || count > len(chunked) {
+			decoder.Failf("a chunk has %d entries, expected 1 to %d", count, len(chunked))
 			return
 		}
-		for _, length := range lengths[:count] {
-			chunkBytes += length
+		for _, payload := range chunked[:count] {
+			chunkBytes += payload.length
 		}
 		var payloads []byte
 		if len(compressed) == 0 {
@@ -228,14 +258,16 @@ func (d *Decoder) decodeChunks(decoder *wire.Decoder, entries []Entry, payloadBy
 			if buffer == nil {
 				buffer = make([]byte, payloadBytes+decodeSlackBytes)
 			}
-			payloads, buffer, entries[0].Append.Frame = buffer[:chunkBytes], buffer[chunkBytes:], new(event.PayloadFrame)
-			if err := entries[0].Append.Frame.Decode(payloads, compressed); err != nil {
+			frame := new(event.PayloadFrame)
+			payloads, buffer, entries[chunked[0].entryIndex].Append.Frame = buffer[:chunkBytes], buffer[chunkBytes:], frame
+			if err := frame.Decode(payloads, compressed); err != nil {
 				decoder.Failf("a compressed chunk is invalid: %v", err)
 			}
 		}
 		for i := 0; i < count && decoder.Err() == nil; i++ {
-			entries[i].Append.Payload, payloads = payloads[:lengths[i]:lengths[i]], payloads[lengths[i]:]
+			length := chunked[i].length
+			entries[chunked[i].entryIndex].Append.Payload, payloads = payloads[:length:length], payloads[length:]
 		}
-		entries, lengths, payloadBytes = entries[count:], lengths[count:], payloadBytes-chunkBytes
+		chunked, payloadBytes = chunked[count:], payloadBytes-chunkBytes
 	}
 }

@@ -17,9 +17,13 @@ const (
 // Compression; see journal/blocks.md.
 const (
 	// A frame ends after frameEventCount events and minFrameBytes, and a smaller rest joins the last frame. Larger frames
-	// would be smaller, but the leader compresses a frame again if it drops one of its appends, such as a duplicate.
+	// would be smaller, but the leader compresses a frame again if it drops one of its appends, or has to look one up.
 	frameEventCount = 24
 	minFrameBytes   = 8 << 10
+	// sentIDSlotCount covers a few seconds of one relay at 700,000 appends a second.
+	sentIDSlotCount = 128 << 10
+	// A block in which over 1/maxRepeatShareDivisor of the request IDs are repeated is a resent backlog.
+	maxRepeatShareDivisor = 4
 	// decodeSlackBytes of spare capacity let the Zstandard decoder use its fastest copy loop.
 	decodeSlackBytes = 32
 )

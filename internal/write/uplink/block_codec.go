@@ -16,7 +16,11 @@ type blockBuffers struct {
 	decoded block.Block
 }
 
-var blockBufferPool = sync.Pool{New: func() any { return new(blockBuffers) }}
+var (
+	// sentIDs takes no memory in a process that compresses no block.
+	sentIDs         block.SentIDs
+	blockBufferPool = sync.Pool{New: func() any { return &blockBuffers{encoder: block.Encoder{SentIDs: &sentIDs}} }}
+)
 
 // queueBlock queues sent in the connection's wire version. mayCompress is as in block.Encoder.Encode.
 func queueBlock(conn *transport.Conn, sent *block.Block, mayCompress bool) {

@@ -14,11 +14,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
 
 const testTimeout = 15 * time.Second
@@ -211,26 +212,30 @@ func (v *testVoter) AwaitLogPosition(ctx context.Context, index event.Index) (ev
 	return event.LogPosition{Index: index, EndOffset: event.Offset(index), Checksum: event.Checksum(v.cluster.checksum.Load())}, nil
 }
 
-func (v *testVoter) AppendInChain(request event.Append, _ chain.Position, deadline time.Time, callback service.AppendCallback) {
-	v.Append(request, deadline, callback)
+func (v *testVoter) SubmitBlock(requests []sequencer.Request) {
+	replies := make(sequencer.Replies, len(requests))
+	for i, request := range requests {
+		replies[i].Address = request.Address
+		replies[i].Receipt, replies[i].Err = v.storeAppend(request)
+	}
+	replies.Deliver(clock.Now())
 }
 
-func (v *testVoter) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
-	v.lastDeadline.Store(deadline)
+func (v *testVoter) storeAppend(request sequencer.Request) (event.Receipt, error) {
+	v.lastDeadline.Store(time.Now().Add(request.Deadline.Sub(clock.Now())))
 	v.copyCount.Add(1)
-	v.lastWriter.Store(strings.Clone(request.Writer))
+	v.lastWriter.Store(strings.Clone(request.Append.Writer))
 	defer v.lockCluster()()
 	if v.cluster.leadership.Leader != v.identity.Name {
-		callback(event.Receipt{}, problem.NotLeader)
-		return
+		return event.Receipt{}, problem.NotLeader
 	}
-	offset, isDuplicate := v.cluster.offsets[request.RequestID]
+	offset, isDuplicate := v.cluster.offsets[request.Append.RequestID]
 	if commit := &v.cluster.leadership.Commit; !isDuplicate {
-		offset, v.cluster.offsets[request.RequestID] = commit.EndOffset, commit.EndOffset
+		offset, v.cluster.offsets[request.Append.RequestID] = commit.EndOffset, commit.EndOffset
 		commit.Index++
 		commit.EndOffset++
 	}
-	callback(event.Receipt{Offset: offset, Count: 1, Duplicate: isDuplicate}, nil)
+	return event.Receipt{Offset: offset, Count: 1, Duplicate: isDuplicate}, nil
 }
 
 func (v *testVoter) FindRequest(_ context.Context, requestID string) (event.Receipt, error) {

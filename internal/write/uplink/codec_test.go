@@ -8,7 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
@@ -46,13 +45,8 @@ func FuzzDecodeAnnouncement(f *testing.F) {
 }
 
 func FuzzDecodeRequest(f *testing.F) {
-	withWriter := makeAppend("x", 10)
-	withWriter.Writer = "depot"
 	fuzzCodec(f, encodeRequest, decodeRequest,
-		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: withWriter}},
-		forward.Request{ID: exampleTransmissionID, Timeout: time.Second, Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10)}},
-		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), ChainPosition: chain.Position{ChainID: 1, Sequence: 2}}},
-		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), Origin: forward.Origin{Gateway: "g1", Attempt: 2}}},
+		forward.Request{ID: exampleTransmissionID, Timeout: time.Second, Operation: forward.Operation{Kind: forward.KindConfirmCommit}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindFindRequestAt, Append: event.Append{RequestID: "x"}, ExpectedOffset: 7}},
 		forward.Request{IsIndirect: true, Operation: forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: "x"}}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindConfirmCommit}})
@@ -61,7 +55,6 @@ func FuzzDecodeRequest(f *testing.F) {
 func FuzzDecodeReply(f *testing.F) {
 	fuzzCodec(f, encodeReply, decodeReply,
 		forward.Reply{ID: exampleTransmissionID, Outcome: forward.Outcome{Receipt: event.Receipt{Offset: 7, Count: 2, Duplicate: true}}},
-		forward.Reply{Outcome: forward.Outcome{Receipt: event.Receipt{Offset: 7, Count: 2}, Tag: forward.Tag{1, 15: 2}}},
 		forward.Reply{Outcome: forward.Outcome{Commit: exampleLogPosition}},
 		forward.Reply{Outcome: forward.Outcome{Problem: &problem.Error{Code: problem.Overloaded, Detail: "retry later"}}})
 }

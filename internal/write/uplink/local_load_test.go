@@ -8,7 +8,7 @@ func TestLocalConnectionIsMeteredOnlyWithFewThreads(t *testing.T) {
 	leader := cluster.voters["a"]
 	waitUntil(t, "the gateway has connected", func() bool { return leader.gatewayConn.Load() != nil })
 	for _, hasFewThreads := range []bool{false, true} {
-		if isMetered := NewServer(ServerConfig{HasFewThreads: hasFewThreads}).isMetered(leader.gatewayConn.Load()); isMetered != hasFewThreads {
+		if isMetered := (&Server{config: ServerConfig{HasFewThreads: hasFewThreads}}).isMetered(leader.gatewayConn.Load()); isMetered != hasFewThreads {
 			t.Errorf("with HasFewThreads %t, isMetered is %t for a connection on loopback", hasFewThreads, isMetered)
 		}
 	}

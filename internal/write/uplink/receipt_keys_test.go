@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/write/forward"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 func TestReceiptKeyOfADepartedMemberIsRemoved(t *testing.T) {
@@ -14,7 +14,7 @@ func TestReceiptKeyOfADepartedMemberIsRemoved(t *testing.T) {
 		var table receiptKeyTable
 		connectMember := func(name string) (disconnect func()) {
 			ctx, cancel := context.WithCancel(t.Context())
-			if err := table.storeKey(ctx, name, new(forward.ReceiptKey)[:]); err != nil {
+			if err := table.storeKey(ctx, name, new(block.ReceiptKey)[:]); err != nil {
 				t.Fatal(err)
 			}
 			return cancel
@@ -27,7 +27,7 @@ func TestReceiptKeyOfADepartedMemberIsRemoved(t *testing.T) {
 		time.Sleep(time.Minute)
 		connectMember("new")
 		for name, expected := range map[string]bool{"connected": true, "departed": false, "partitioned": true, "new": true} {
-			if hasKey := table.prepareTagger(&forward.Operation{Origin: forward.Origin{Gateway: name}}) != nil; hasKey != expected {
+			if hasKey := table.findAuthenticator(name) != nil; hasKey != expected {
 				t.Errorf("hasKey of %s is %t, expected %t", name, hasKey, expected)
 			}
 		}
