@@ -55,7 +55,7 @@ func BenchmarkIndex(b *testing.B) {
 	candidateCount := 0
 	for i := range requestIDs {
 		requestIDs[i] = generateRequestID()
-		candidateCount += len(index.collectCandidates(requestIDs[i], index.hashRequestID(requestIDs[i])).runs)
+		candidateCount += len(index.startSearch(requestIDs[i], nil).candidateRuns)
 	}
 	b.Run("Build", func(b *testing.B) {
 		b.ReportMetric(0, "ns/op")
@@ -67,6 +67,14 @@ func BenchmarkIndex(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			index.Probe(requestIDs[i%len(requestIDs)])
 		}
+	})
+	b.Run("ProbeAll", func(b *testing.B) {
+		absentBefore := make([]event.Offset, 256)
+		for i := 0; b.Loop(); i += len(absentBefore) {
+			block := requestIDs[i%len(requestIDs):]
+			index.ProbeAll(len(absentBefore), func(j int) string { return block[j] }, func(j int, offset event.Offset) { absentBefore[j] = offset })
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(absentBefore)), "ns/id")
 	})
 	b.Run("Lookup", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {

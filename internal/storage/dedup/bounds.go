@@ -63,6 +63,17 @@ func newBound(requestID []byte) bound {
 	return bound{high: binary.BigEndian.Uint64(encoded[:]), low: binary.BigEndian.Uint64(encoded[wordBytes:])}
 }
 
+// appendBound joins neighbours of one stream, which saves most updates of a boundSet.
+func appendBound(bounds []bound, added bound) []bound {
+	if len(bounds) == 0 || bounds[len(bounds)-1].getStream() != added.getStream() {
+		return append(bounds, added)
+	}
+	if last := &bounds[len(bounds)-1]; compareBounds(added, *last) > 0 {
+		*last = added
+	}
+	return bounds
+}
+
 // boundSet collects the highest bound of each stream.
 type boundSet map[uint32]bound
 
@@ -78,15 +89,19 @@ func (s boundSet) listBounds() boundList { return slices.SortedFunc(maps.Values(
 // boundList is sorted, and takes at most 1 MiB. Nil stands for bounds that are not in memory.
 type boundList []bound
 
+func (l boundList) getPageCount() int { return divideRoundingUp(len(l), maxPageEntries) }
+
 func (l boundList) mayContain(requestID []byte) bool {
 	required := newBound(requestID)
 	index, _ := slices.BinarySearchFunc(l, required, compareBounds)
 	return l == nil || index < len(l) && l[index].getStream() == required.getStream()
 }
 
-func (r *run) readBounds() (boundList, error) {
-	bounds := make(boundList, 0, r.boundPageCount*maxPageEntries)
-	for scanner := newPageScanner(r, r.getFirstBoundPage(), r.getPageCount(), transferPages); scanner.hasNext(); {
+func (r *run) readBounds() (boundList, error) { return r.scanBounds(r.scanPages) }
+
+func (d runDescriptor) scanBounds(readPages func(pageBuffer, int) error) (boundList, error) {
+	bounds := make(boundList, 0, d.boundPageCount*maxPageEntries)
+	for scanner := newPageScanner(readPages, d.getFirstBoundPage(), d.getPageCount(), transferPages); scanner.hasNext(); {
 		current, err := scanner.readNext()
 		if err != nil {
 			return nil, err

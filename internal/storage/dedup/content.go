@@ -13,9 +13,10 @@ import (
 // The key belongs to this process, so a digest must never be stored or sent.
 type ContentDigest uint64
 
-var digestKey = generateDigestKey()
+var digestKey = GenerateKey()
 
-func generateDigestKey() Key {
+// GenerateKey returns a random Key.
+func GenerateKey() Key {
 	var encoded [16]byte
 	rand.Read(encoded[:])
 	return Key{binary.LittleEndian.Uint64(encoded[:]), binary.LittleEndian.Uint64(encoded[8:])}

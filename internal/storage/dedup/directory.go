@@ -16,6 +16,8 @@ const (
 	manifestName          = "manifest"
 	temporaryManifestName = manifestName + vfs.TemporarySuffix
 	runSuffix             = ".run"
+	summarySuffix         = ".summary"
+	temporarySummaryName  = "summary" + vfs.TemporarySuffix
 )
 
 func formatRunName(number uint64) string { return fmt.Sprintf("%012d%s", number, runSuffix) }
@@ -51,16 +53,17 @@ func (d directory) writeManifest(contents manifest) error {
 	return vfs.WriteChecksummedFile(d.fs, d.getPath(manifestName), contents.encode())
 }
 
-// removeFilesExcept removes the index's files other than retainedNames. It syncs the directory
-// first, or a crash could restore a manifest that names a removed run.
-func (d directory) removeFilesExcept(retainedNames []string) error {
+// removeFilesExcept removes the index's files other than retainedNames, and no summary unless removesSummaries.
+// It syncs the directory first, or a crash could restore a manifest that names a removed run.
+func (d directory) removeFilesExcept(retainedNames []string, removesSummaries bool) error {
 	if err := d.fs.SyncDirectory(d.path); err != nil {
 		return err
 	}
 	names, err := d.fs.List(d.path)
 	var paths []string
 	for _, name := range names {
-		isIndexFile := name == manifestName || name == temporaryManifestName || strings.HasSuffix(name, runSuffix)
+		isIndexFile := name == manifestName || name == temporaryManifestName || strings.HasSuffix(name, runSuffix) ||
+			removesSummaries && strings.HasSuffix(name, summarySuffix)
 		if isIndexFile && !slices.Contains(retainedNames, name) {
 			paths = append(paths, d.getPath(name))
 		}

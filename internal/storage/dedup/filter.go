@@ -37,6 +37,11 @@ func (p *page) setFilterBits(block int, first, second uint64) {
 	blockBytes[second/8] |= 1 << (second % 8)
 }
 
+func (p *page) hasFilterBits(block int, first, second uint64) bool {
+	blockBytes := (*[filterBlockBits / 8]byte)(p[block*filterBlockBits/8:])
+	return blockBytes[first/8]>>(first%8)&(blockBytes[second/8]>>(second%8))&1 != 0
+}
+
 // filter is the part of a run's filter that is in memory: some whole layers, and a prefix of the
 // next. Blocks are in hash order, so that prefix is a complete layer for a range of hashes.
 type filter struct {
@@ -97,8 +102,12 @@ func planFilters(runs []*run, budgetBytes int64) (pageCounts []int, readRates []
 	return pageCounts, readRates
 }
 
-// balanceFilters divides the budget among bounds and filters. It evicts before it loads, so the budget holds throughout.
+// balanceFilters divides the budget among the bounds and filters of runs and of the summaries in use.
+// It evicts before it loads, so the budget holds throughout.
 func (x *Index) balanceFilters(runs []*run) error {
+	for _, summary := range x.archived.listSummaries() {
+		runs = insertRun(runs, summary)
+	}
 	hasResidentBounds, boundBytes := planBounds(runs, x.filterBudgetBytes/boundBudgetShare)
 	pageCounts, _ := planFilters(runs, x.filterBudgetBytes-boundBytes)
 	for i, current := range runs {
@@ -135,7 +144,7 @@ func (x *Index) loadFilter(source *run, pageCount int) error {
 	if target.memory.words == nil {
 		target.memory = allocateWords(min(source.getFilterPageCount()*filterPageWords, int(x.filterBudgetBytes/wordBytes)))
 	}
-	for scanner := newPageScanner(source, target.getResidentPageCount(), pageCount, filterReadPages); scanner.hasNext(); {
+	for scanner := newPageScanner(source.scanPages, target.getResidentPageCount(), pageCount, filterReadPages); scanner.hasNext(); {
 		words := target.memory.words[scanner.nextPage*filterPageWords:][:filterPageWords]
 		current, err := scanner.readNext()
 		if err != nil {

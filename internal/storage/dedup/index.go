@@ -5,8 +5,11 @@
 // collision costs a read and never a wrong answer. The index is derived data: after damage or a
 // mismatch with the log it becomes empty, and its owner inserts the log again.
 //
-// Only Build starts goroutines, and nothing reads a clock. One goroutine may call Insert, one may
-// call Maintain, and any number may call the other methods.
+// With an archive, the runs of events that have left the disk are replaced by an ArchivedIndex, which
+// all voters share. Of that a voter keeps only summaries, which can prove an ID absent and nothing else.
+//
+// Only Build and ArchiveWriter start goroutines, and nothing reads a clock. One goroutine may call Insert, one may
+// call Maintain, one may call DownloadSummary, and any number may call the other methods.
 package dedup
 
 import (
@@ -14,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -26,6 +30,8 @@ import (
 var (
 	// ErrDamaged is wrapped by the error with which Maintain reports that it emptied the index.
 	ErrDamaged = errors.New("request ID index is damaged")
+	// ErrArchiveRequired means that only LookupWithArchive can tell.
+	ErrArchiveRequired = errors.New("the request ID may be in the archived index")
 	// ErrMaintenanceRequired means that Insert can accept the batch only after calls to Maintain.
 	ErrMaintenanceRequired = errors.New("request ID index requires maintenance")
 )
@@ -56,6 +62,8 @@ type Config struct {
 	DigestBytes int64
 	// MaxTableEntries bounds one memory table. Zero derives it from MemoryBytes.
 	MaxTableEntries int
+	// Archive is nil without an archive.
+	Archive ObjectReader
 }
 
 // Index maps the request IDs of a prefix of the committed log to their offsets.
@@ -79,8 +87,10 @@ type Index struct {
 	// tables is ordered oldest first. Invariant: all but the last are sealed.
 	tables []*table
 	// runs is ordered smallest first. Only Maintain writes it.
-	runs   []*run
-	damage error
+	runs []*run
+	// archived holds the request IDs that runs no longer do. Only Maintain writes it.
+	archived archivedTier
+	damage   error
 	// generation counts how often the index was emptied.
 	generation uint64
 
@@ -91,6 +101,15 @@ type Index struct {
 	// isLogPositionFlushDue is set by a SealTable that found no table to seal.
 	isLogPositionFlushDue atomic.Bool
 	isLoadingFilters      atomic.Bool
+
+	archive ObjectReader
+	// start is the argument of SetStart, and target those of SetArchivedIndex or nil.
+	start  atomic.Pointer[event.LogPosition]
+	target atomic.Pointer[archiveTarget]
+	// isAdoptionDue is set when those, or the summaries on the disk, have changed.
+	isAdoptionDue atomic.Bool
+	// archivedDamage, unless nil, is the latest damage that a read of the archive has found.
+	archivedDamage atomic.Pointer[ArchivedDamageError]
 
 	recentDigests    *recentDigests
 	batchDirectories directoryCache
@@ -114,6 +133,7 @@ func Open(config Config) (*Index, error) {
 	index := &Index{
 		directory:         directory{fs: config.FS, path: config.Directory},
 		hash:              config.Hash,
+		archive:           config.Archive,
 		key:               config.Key,
 		maxTableEntries:   cmp.Or(config.MaxTableEntries, getTableCapacity(min(tableBudgetBytes/4, maxTableBytes))),
 		tableBudgetBytes:  tableBudgetBytes,
@@ -123,6 +143,7 @@ func Open(config Config) (*Index, error) {
 		maintenance:       maintenanceState{isCleanupDue: true},
 	}
 	index.logPosition.Store(&event.LogPosition{})
+	index.start.Store(&event.LogPosition{})
 	if err := index.loadManifest(); errors.Is(err, ErrDamaged) {
 		index.damage = err
 	} else if err != nil {
@@ -148,7 +169,10 @@ func (x *Index) loadManifest() error {
 		x.runs = insertRun(x.runs, opened)
 		x.maintenance.lastRunNumber = max(x.maintenance.lastRunNumber, descriptor.number)
 	}
-	x.key, x.maintenance.flushedLogPosition = stored.key, stored.logPosition
+	if x.archived, err = x.openSummaries(stored.archived); err != nil {
+		return err
+	}
+	x.key, x.maintenance.flushedLogPosition, x.maintenance.hasOffsetRanges = stored.key, stored.logPosition, stored.hasOffsetRanges
 	x.logPosition.Store(&stored.logPosition)
 	x.isLoadingFilters.Store(true)
 	return nil
@@ -203,14 +227,19 @@ func (x *Index) markDamaged(generation uint64, cause error) {
 
 // discardContents empties the index and sets its damage field.
 func (x *Index) discardContents(damage error) {
+	x.replaceContents(archivedTier{}, event.LogPosition{}, damage)
+}
+
+// replaceContents leaves only archived, which has every request ID through the committed batch at logPosition.
+func (x *Index) replaceContents(archived archivedTier, logPosition event.LogPosition, damage error) {
 	x.abortJobs()
 	x.insertMutex.Lock()
 	x.mutex.Lock()
-	tables, runs := x.tables, x.runs
-	x.tables, x.runs, x.damage = nil, nil, damage
+	tables, runs := x.tables, slices.Concat(x.runs, excludeRuns(x.archived.listSummaries(), archived.listSummaries()))
+	x.tables, x.runs, x.archived, x.damage = nil, nil, archived, damage
 	x.generation++
 	x.sequenceEnds.clearEntries()
-	x.logPosition.Store(&event.LogPosition{})
+	x.logPosition.Store(&logPosition)
 	x.isVerified.Store(true)
 	x.mutex.Unlock()
 	x.insertMutex.Unlock()

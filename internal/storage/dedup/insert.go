@@ -42,13 +42,16 @@ func (x *Index) Insert(batch event.Batch) error {
 	x.batchEntries, x.batchBounds = x.batchEntries[:0], x.batchBounds[:0]
 	for stored := range batch.Directory() {
 		x.batchEntries = append(x.batchEntries, entry{hash: x.hash(x.key, stored.RequestID), offset: stored.Offset})
-		x.batchBounds = append(x.batchBounds, newBound(stored.RequestID))
+		x.batchBounds = appendBound(x.batchBounds, newBound(stored.RequestID))
 		x.sequenceEnds.recordEntry(stored)
 	}
 	if len(x.batchEntries) > 0 {
 		active := x.reserveTable(len(x.batchEntries))
 		if active == nil {
 			return ErrMaintenanceRequired
+		}
+		if active.entryCount == 0 {
+			active.startOffset = batch.FirstOffset()
 		}
 		active.insertEntries(x.batchEntries)
 		for _, current := range x.batchBounds {

@@ -1,10 +1,9 @@
 package dedup
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
@@ -17,20 +16,17 @@ type job struct {
 	entryCount int
 	identity   []byte
 	bounds     boundList
+	// The offsets of all entries are in [startOffset, endOffset).
+	startOffset, endOffset event.Offset
 	// shards has an element for each run to write, and outputs holds the finished ones.
 	shards  []shard
 	outputs []*run
 	// firstRunNumber is the first of one consecutive number for each shard.
 	firstRunNumber uint64
 
-	cursors []cursor
+	cursors cursorSet
 	// writer is nil between runs.
 	writer *runWriter
-}
-
-type cursor struct {
-	source         entrySource
-	buffer, unread []entry
 }
 
 // startJob takes either a sealed table or inputs.
@@ -39,9 +35,13 @@ func (x *Index) startJob(sealed *table, inputs []*run) error {
 	identity, bounds, source := wire.Encoder{Buffer: manifest{key: x.key}.encode()}, boundSet{}, allHashes
 	if sealed != nil {
 		started.entryCount, bounds = sealed.entryCount, sealed.bounds
+		started.startOffset, started.endOffset = sealed.startOffset, sealed.logPosition.EndOffset
 		sealed.logPosition.Encode(&identity)
+	} else {
+		started.startOffset = inputs[0].startOffset
 	}
 	for _, input := range inputs {
+		started.startOffset, started.endOffset = min(started.startOffset, input.startOffset), max(started.endOffset, input.endOffset)
 		started.entryCount, source = started.entryCount+input.entryCount, input.shard
 		identity.PutUint64(input.salt)
 		inputBounds := input.bounds
@@ -64,6 +64,7 @@ func (x *Index) startJob(sealed *table, inputs []*run) error {
 // startRun starts the run of j.shards[index].
 func (j *job) startRun(files directory, index int) (err error) {
 	descriptor := runDescriptor{number: j.firstRunNumber + uint64(index), shard: j.shards[index], entryCount: divideRoundingUp(j.entryCount, len(j.shards))}
+	descriptor.startOffset, descriptor.endOffset = j.startOffset, j.endOffset
 	descriptor.salt = xxh3.Hash(append(manifest{runs: []runDescriptor{descriptor}}.encode(), j.identity...))
 	part := allHashes
 	if len(j.shards) > 1 {
@@ -120,36 +121,11 @@ func (x *Index) abortJobs() {
 // writeStep writes up to stepEntries entries.
 func (j *job) writeStep() (isComplete bool, err error) {
 	for range stepEntries {
-		smallest, err := j.findSmallestCursor()
-		if smallest < 0 {
+		next, exists, err := j.cursors.takeSmallest()
+		if !exists {
 			return err == nil, err
 		}
-		selected := &j.cursors[smallest]
-		j.writer.addEntry(selected.unread[0])
-		selected.unread = selected.unread[1:]
+		j.writer.addEntry(next)
 	}
 	return false, j.writer.getError()
-}
-
-// findSmallestCursor returns the index of the cursor with the lowest next hash. It returns -1
-// on an error and when all cursors are exhausted.
-func (j *job) findSmallestCursor() (smallest int, err error) {
-	smallest, smallestHash := -1, ^uint64(0)
-	for i := 0; i < len(j.cursors); {
-		current := &j.cursors[i]
-		if len(current.unread) == 0 {
-			if current.buffer, err = current.source.appendNext(current.buffer[:0]); err != nil {
-				return -1, err
-			}
-			if current.unread = current.buffer; len(current.unread) == 0 {
-				j.cursors = slices.Delete(j.cursors, i, i+1)
-				continue
-			}
-		}
-		if hash := current.unread[0].hash; hash <= smallestHash {
-			smallest, smallestHash = i, hash
-		}
-		i++
-	}
-	return smallest, nil
 }

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,117 +38,237 @@ func getBytes(requestID string) []byte {
 
 func (x *Index) hashRequestID(requestID string) uint64 { return x.hash(x.key, getBytes(requestID)) }
 
-// prefetchLocked overlaps a search's cache misses, in each table and in two layers of each filter.
-func (x *Index) prefetchLocked(hash uint64) {
+// hashPair has the hash of one request ID in each tier. archived is 0 without archived runs.
+type hashPair struct{ local, archived uint64 }
+
+func (x *Index) computeHashesLocked(requestID string) hashPair {
+	hashes := hashPair{local: x.hashRequestID(requestID)}
+	if len(x.archived.runs) > 0 {
+		hashes.archived = x.hash(x.archived.key, getBytes(requestID))
+	}
+	return hashes
+}
+
+// prefetchLocked overlaps the cache misses of searches, in each table and in two layers of each filter.
+func (x *Index) prefetchLocked(group []hashPair) {
 	for _, current := range x.tables {
-		current.prefetchSlot(hash)
+		for _, hashes := range group {
+			current.prefetchSlot(hashes.local)
+		}
 	}
 	for _, current := range x.runs {
-		local, isMember := current.shard.localizeHash(hash)
-		if !isMember {
-			continue
+		for _, hashes := range group {
+			current.prefetchFilterLocked(hashes.local)
 		}
-		if start, stride := current.filter.locateBlocks(local); start+stride < len(current.filter.resident) {
-			atomic.LoadUint64(&current.filter.resident[start])
-			atomic.LoadUint64(&current.filter.resident[start+stride])
+	}
+	for _, summary := range x.archived.summaries {
+		for i := 0; summary != nil && i < len(group); i++ {
+			summary.prefetchFilterLocked(group[i].archived)
 		}
+	}
+}
+
+func (r *run) prefetchFilterLocked(hash uint64) {
+	local, isMember := r.shard.localizeHash(hash)
+	if !isMember {
+		return
+	}
+	if start, stride := r.filter.locateBlocks(local); start+stride < len(r.filter.resident) {
+		atomic.LoadUint64(&r.filter.resident[start])
+		atomic.LoadUint64(&r.filter.resident[start+stride])
 	}
 }
 
 // Probe returns an offset before which no append has requestID, from memory alone. It returns
 // 0 when only Lookup can tell.
 func (x *Index) Probe(requestID string) (absentBefore event.Offset) {
-	hash := x.hashRequestID(requestID)
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	// The offset is read first: read last, it could cover a batch inserted during the search.
-	absentBefore = x.getIndexedOffsetLocked()
-	x.prefetchLocked(hash)
+	x.ProbeAll(1, func(int) string { return requestID }, func(_ int, offset event.Offset) { absentBefore = offset })
+	return absentBefore
+}
+
+// ProbeAll is Probe for the indexes below idCount. It takes the lock once for each probeGroupSize IDs, so concurrent callers
+// rarely contend, and it overlaps their cache misses. Neither function may call the Index.
+func (x *Index) ProbeAll(idCount int, getRequestID func(index int) string, setAbsentBefore func(index int, absentBefore event.Offset)) {
+	var hashes [probeGroupSize]hashPair
+	for start := 0; start < idCount; start += probeGroupSize {
+		group := hashes[:min(probeGroupSize, idCount-start)]
+		x.mutex.RLock()
+		// The offset is read first: read last, it could cover a batch inserted during the search.
+		indexedOffset := x.getIndexedOffsetLocked()
+		for i := range group {
+			group[i] = x.computeHashesLocked(getRequestID(start + i))
+		}
+		x.prefetchLocked(group)
+		for i := range group {
+			if x.mayContainLocked(getRequestID(start+i), group[i]) {
+				setAbsentBefore(start+i, 0)
+			} else {
+				setAbsentBefore(start+i, indexedOffset)
+			}
+		}
+		x.mutex.RUnlock()
+	}
+}
+
+func (x *Index) mayContainLocked(requestID string, hashes hashPair) bool {
 	for _, current := range x.runs {
-		if current.mayContainLocked(getBytes(requestID), hash) {
-			return 0
+		if current.mayContainLocked(getBytes(requestID), hashes.local) {
+			return true
 		}
 	}
 	var buffer [1]event.Offset
 	for _, current := range x.tables {
-		if len(current.appendOffsets(buffer[:0], hash)) > 0 {
-			return 0
+		if len(current.appendOffsets(buffer[:0], hashes.local)) > 0 {
+			return true
 		}
 	}
-	return absentBefore
+	for i := range x.archived.runs {
+		if x.archived.mayContainLocked(i, getBytes(requestID), hashes.archived) {
+			return true
+		}
+	}
+	return false
 }
 
-// candidates is what memory knows about one hash.
-type candidates struct {
+// search is one lookup. It starts with what memory knows about requestID.
+type search struct {
+	*Index
+	requestID     string
+	readBatch     BatchReader
+	hashes        hashPair
 	generation    uint64
 	indexedOffset event.Offset
 	tableOffsets  []event.Offset
-	// runs may hold the hash.
-	runs []*run
+	// candidateRuns and archivedCandidates may hold requestID. The latter are ordered newest first, and use archivedKey.
+	candidateRuns      []*run
+	archivedCandidates []archivedCandidate
+	archivedKey        Key
 }
 
-func (x *Index) collectCandidates(requestID string, hash uint64) candidates {
+var (
+	// errRunRemoved restarts a search, of which a merge, an adoption or a rebuild has removed a file.
+	errRunRemoved = errors.New("the run is no longer part of the index")
+	errWrongEntry = errors.New("an entry differs from the log")
+)
+
+func (x *Index) startSearch(requestID string, readBatch BatchReader) search {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	found := candidates{generation: x.generation, indexedOffset: x.getIndexedOffsetLocked()}
-	if found.indexedOffset == 0 {
-		return found
+	s := search{
+		Index: x, requestID: requestID, readBatch: readBatch, generation: x.generation, indexedOffset: x.getIndexedOffsetLocked(),
+		archivedKey: x.archived.key,
 	}
-	x.prefetchLocked(hash)
+	if s.indexedOffset == 0 {
+		return s
+	}
+	s.hashes = x.computeHashesLocked(requestID)
+	x.prefetchLocked([]hashPair{s.hashes})
 	for _, current := range x.tables {
-		found.tableOffsets = current.appendOffsets(found.tableOffsets, hash)
+		s.tableOffsets = current.appendOffsets(s.tableOffsets, s.hashes.local)
 	}
 	for _, current := range x.runs {
-		if current.mayContainLocked(getBytes(requestID), hash) {
-			found.runs = append(found.runs, current)
+		if current.mayContainLocked(getBytes(requestID), s.hashes.local) {
+			s.candidateRuns = append(s.candidateRuns, current)
 		}
 	}
-	return found
+	for i := len(x.archived.runs) - 1; i >= 0; i-- {
+		if x.archived.mayContainLocked(i, getBytes(requestID), s.hashes.archived) {
+			s.archivedCandidates = append(s.archivedCandidates, archivedCandidate{&x.archived.runs[i], x.archived.summaries[i]})
+		}
+	}
+	return s
 }
 
-// Lookup finds requestID, reading runs and the log as needed. Its errors are readBatch's, or transient.
+// Lookup finds requestID, reading runs, summaries and the log as needed. Its errors are ErrArchiveRequired, readBatch's, or transient.
 // On finding damage it returns the zero Result, and IsMaintenanceDue becomes true.
 func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) {
-	hash := x.hashRequestID(requestID)
-	found := x.collectCandidates(requestID, hash)
-	for offsets, unreadRuns := found.tableOffsets, found.runs; ; unreadRuns = unreadRuns[1:] {
-		for _, offset := range offsets {
-			if original, isConfirmed := x.recentDigests.confirmHit(requestID, offset); isConfirmed {
-				return Result{IsFound: true, Original: original}, nil
-			}
-			stored, exists, err := x.batchDirectories.findEntry(offset, readBatch)
-			if err != nil {
-				return Result{}, err
-			}
-			if !exists || x.hash(x.key, stored.requestID) != hash {
-				x.markDamaged(found.generation, fmt.Errorf("%w: its entry for offset %d differs from the log", ErrDamaged, offset))
-				return Result{}, nil
-			}
-			if string(stored.requestID) == requestID {
-				return Result{IsFound: true, Original: stored.original}, nil
-			}
-		}
-		if len(unreadRuns) == 0 {
-			return Result{AbsentBefore: found.indexedOffset}, nil
-		}
-		var err error
-		switch offsets, err = unreadRuns[0].findOffsets(&x.lookupFiles, hash); {
-		case err == nil && len(offsets) == 0:
-			x.reads.missCount.Add(1)
-		case err == nil:
-		case !x.hasRun(unreadRuns[0]):
-			return x.Lookup(requestID, readBatch) // A merge or a rebuild has removed the file.
-		case errors.Is(err, ErrDamaged):
-			x.markDamaged(found.generation, err)
-			return Result{}, nil
-		default:
-			return Result{}, err
+	return x.runSearch(requestID, readBatch, func(*archivedRun, uint64) ([]event.Offset, error) { return nil, ErrArchiveRequired })
+}
+
+// LookupWithArchive is Lookup that also reads the archived index.
+func (x *Index) LookupWithArchive(ctx context.Context, requestID string, readBatch BatchReader) (Result, error) {
+	return x.runSearch(requestID, readBatch, func(source *archivedRun, hash uint64) ([]event.Offset, error) {
+		return source.findOffsets(ctx, x.archive, hash)
+	})
+}
+
+func (x *Index) runSearch(requestID string, readBatch BatchReader, readArchive archivedOffsetReader) (Result, error) {
+	s := x.startSearch(requestID, readBatch)
+	result, err := s.searchLocalRuns()
+	if err == nil && !result.IsFound {
+		result, err = s.searchArchivedRuns(readArchive)
+	}
+	switch {
+	case err == nil && result.IsFound:
+		return result, nil
+	case err == nil:
+		return Result{AbsentBefore: s.indexedOffset}, nil
+	case errors.Is(err, errRunRemoved):
+		return x.runSearch(requestID, readBatch, readArchive)
+	case errors.Is(err, ErrDamaged):
+		x.markDamaged(s.generation, err)
+		return Result{}, nil
+	}
+	x.recordArchivedDamage(err)
+	return Result{}, err
+}
+
+func (s *search) searchLocalRuns() (Result, error) {
+	result, err := s.confirmOffsets(s.tableOffsets, s.key, s.hashes.local)
+	if err == nil && !result.IsFound {
+		var offsets []event.Offset
+		if offsets, err = s.readRunOffsets(); err == nil {
+			result, err = s.confirmOffsets(offsets, s.key, s.hashes.local)
 		}
 	}
+	if errors.Is(err, errWrongEntry) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return result, err
+}
+
+func (s *search) readRunOffsets() (offsets []event.Offset, _ error) {
+	for _, current := range s.candidateRuns {
+		found, err := current.findOffsets(&s.lookupFiles, s.hashes.local)
+		switch {
+		case err != nil && !s.hasRun(current):
+			return nil, errRunRemoved
+		case err != nil:
+			return nil, err
+		case len(found) == 0:
+			s.reads.missCount.Add(1)
+		}
+		offsets = append(offsets, found...)
+	}
+	return offsets, nil
+}
+
+// confirmOffsets returns the newest of the appends at offsets that has the request ID. A trim frees the IDs before
+// the start, so the index may have an ID twice. hash is that of the entries under key.
+func (s *search) confirmOffsets(offsets []event.Offset, key Key, hash uint64) (Result, error) {
+	slices.Sort(offsets)
+	for _, offset := range slices.Backward(offsets) {
+		if offset < s.start.Load().EndOffset {
+			break
+		}
+		if original, isConfirmed := s.recentDigests.confirmHit(s.requestID, offset); isConfirmed {
+			return Result{IsFound: true, Original: original}, nil
+		}
+		stored, exists, err := s.batchDirectories.findEntry(offset, s.readBatch)
+		switch {
+		case err != nil:
+			return Result{}, err
+		case !exists || s.hash(key, stored.requestID) != hash:
+			return Result{}, fmt.Errorf("%w at offset %d", errWrongEntry, offset)
+		case string(stored.requestID) == s.requestID:
+			return Result{IsFound: true, Original: stored.original}, nil
+		}
+	}
+	return Result{}, nil
 }
 
 func (x *Index) hasRun(candidate *run) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return slices.Contains(x.runs, candidate)
+	return slices.Contains(x.runs, candidate) || slices.Contains(x.archived.summaries, candidate)
 }

@@ -20,12 +20,16 @@ type maintenanceState struct {
 	flushedLogPosition event.LogPosition
 	isManifestStale    bool
 	isCleanupDue       bool
+	// hasOffsetRanges is as in manifest.
+	hasOffsetRanges bool
+	// expiryOffset is how far local runs are no longer needed.
+	expiryOffset event.Offset
 }
 
-// IsMaintenanceDue reports whether Insert, Lookup, SealTable or CheckLeaderLogPosition has left work for Maintain.
+// IsMaintenanceDue reports whether another method has left work for Maintain.
 func (x *Index) IsMaintenanceDue() bool {
 	_, sealedCount := x.getSealedTables()
-	return sealedCount > 0 || x.isLogPositionFlushDue.Load() || x.getDamage() != nil
+	return sealedCount > 0 || x.isLogPositionFlushDue.Load() || x.isAdoptionDue.Load() || x.getDamage() != nil
 }
 
 // Maintain does one step of loading filters, flushing or merging. Call it after Open and when
@@ -44,9 +48,13 @@ func (x *Index) Maintain() (backlog int, err error) {
 	case errors.Is(err, ErrDamaged):
 		x.discardContents(nil)
 		x.maintenance.isManifestStale = false
+		x.isAdoptionDue.Store(x.maintenance.expiryOffset > 0)
 	default:
 		x.abortJobs()
 		x.maintenance.reservedMergeStepCount = 0
+		if errors.Is(err, errDamagedSummary) {
+			x.isAdoptionDue.Store(true)
+		}
 	}
 	return 1, err
 }
@@ -72,6 +80,12 @@ func (x *Index) performStep() (backlog int, err error) {
 	state := &x.maintenance
 	if x.isLogPositionFlushDue.Swap(false) {
 		x.advanceFlushedLogPosition()
+	}
+	if x.isAdoptionDue.Swap(false) {
+		if err := x.adoptArchivedIndex(); err != nil {
+			x.isAdoptionDue.Store(true)
+			return 0, err
+		}
 	}
 	if state.isCleanupDue {
 		return max(1, len(state.jobs)), x.saveAndCleanUp()
@@ -109,7 +123,9 @@ func (x *Index) startMerge() error {
 	if err != nil {
 		return err
 	}
-	idleRuns, maxEntryCount := x.runs, math.MaxInt
+	// A run that has begun to expire is not merged, or its old entries would stay for as long as the newest.
+	idleRuns := slices.DeleteFunc(slices.Clone(x.runs), func(current *run) bool { return current.startOffset < x.maintenance.expiryOffset })
+	maxEntryCount := math.MaxInt
 	for _, current := range x.maintenance.jobs {
 		// All shards become due at once, as do the merges of a backlog of runs. Only a much smaller
 		// merge preempts another, so they run one after another.
@@ -159,17 +175,23 @@ func (x *Index) installLastJob() error {
 	return nil
 }
 
-// saveAndCleanUp brings filters, manifest and directory in line with x.runs. An index without
-// runs has no manifest, so discarding a damaged index needs no free disk space.
+// needsManifest is false for an empty index, so discarding a damaged one needs no free disk space.
+func (x *Index) needsManifest() bool { return len(x.runs) > 0 || x.archived.localStart > 0 }
+
+// saveAndCleanUp brings filters, manifest and directory in line with x.runs and x.archived.
 func (x *Index) saveAndCleanUp() error {
 	state := &x.maintenance
 	if err := x.balanceFilters(x.runs); err != nil {
 		return err
 	}
 	x.isLoadingFilters.Store(false)
-	contents := manifest{key: x.key, logPosition: state.flushedLogPosition}
-	var retainedNames []string
-	if len(x.runs) > 0 {
+	contents := manifest{key: x.key, logPosition: state.flushedLogPosition, hasOffsetRanges: state.hasOffsetRanges, archived: x.archived}
+	// Until the archived index is known, any summary may be needed again.
+	retainedNames, target := listSummaryNames(x.archived.runs), x.target.Load()
+	if target != nil {
+		retainedNames = append(retainedNames, listSummaryNames(target.index.runs)...)
+	}
+	if x.needsManifest() {
 		retainedNames = append(retainedNames, manifestName)
 	}
 	for _, current := range x.runs {
@@ -186,7 +208,7 @@ func (x *Index) saveAndCleanUp() error {
 		state.isManifestStale = false
 	}
 	x.CloseIdleFiles() // An open file cannot be deallocated gradually.
-	err := x.directory.removeFilesExcept(retainedNames)
+	err := x.directory.removeFilesExcept(retainedNames, target != nil)
 	state.isCleanupDue = err != nil
 	return err
 }

@@ -3,6 +3,7 @@ package dedup
 import (
 	"encoding/binary"
 	"fmt"
+	"sort"
 
 	"github.com/zeebo/xxh3"
 
@@ -54,6 +55,16 @@ func (p *page) getEntry(index int) entry {
 	return entry{hash: p.getWord(2 * index), offset: event.Offset(p.getWord(2*index + 1))}
 }
 
+// appendOffsets appends the offset of every entry with hash, and reports whether the next page may have more.
+func (p *page) appendOffsets(offsets []event.Offset, hash uint64) (_ []event.Offset, isContinued bool) {
+	entryCount := p.getEntryCount()
+	index := sort.Search(entryCount, func(i int) bool { return p.getEntry(i).hash >= hash })
+	for ; index < entryCount && p.getEntry(index).hash == hash; index++ {
+		offsets = append(offsets, p.getEntry(index).offset)
+	}
+	return offsets, index == maxPageEntries
+}
+
 func (p *page) appendPair(first, second uint64) {
 	index := p.getEntryCount()
 	p.setWord(2*index, first)
@@ -67,3 +78,10 @@ type pageBuffer []byte
 func newPageBuffer(pageCount int) pageBuffer { return vfs.NewAlignedBuffer(pageCount * pageBytes) }
 func (b pageBuffer) getPageCount() int       { return len(b) / pageBytes }
 func (b pageBuffer) getPage(index int) *page { return (*page)(b[index*pageBytes:]) }
+
+func (b pageBuffer) verifyChecksums(salt uint64, firstPage int) (err error) {
+	for i := 0; err == nil && i < b.getPageCount(); i++ {
+		err = b.getPage(i).verifyChecksum(salt, firstPage+i)
+	}
+	return err
+}

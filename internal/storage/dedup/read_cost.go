@@ -1,6 +1,9 @@
 package dedup
 
-import "sync/atomic"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 // ReadCost describes what the size of the filters costs in disk reads.
 type ReadCost struct {
@@ -29,7 +32,7 @@ func (x *Index) GetReadCost() ReadCost {
 func (x *Index) measureReadCost(flushedCount int) {
 	cost := ReadCost{ReadsPerID: float64(x.reads.missCount.Swap(0)) / float64(max(flushedCount, 1))}
 	var filterBytes int64
-	for _, current := range x.runs {
+	for _, current := range slices.Concat(x.runs, x.archived.listSummaries()) {
 		filterBytes += int64(getLayerPageCount(current.entryCount)) * sufficientLayerCount * filterPageBytes
 	}
 	cost.MissingMemoryBytes = max(filterBytes-x.filterBudgetBytes, 0)

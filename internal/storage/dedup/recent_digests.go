@@ -31,7 +31,7 @@ const (
 	eventCountMask     = 1<<eventCountBits - 1
 )
 
-var requestIDKey = generateDigestKey()
+var requestIDKey = GenerateKey()
 
 func newRecentDigests(maxBytes int64) *recentDigests {
 	slotCount := int(maxBytes / (wordsPerDigestSlot * wordBytes))

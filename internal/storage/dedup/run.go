@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -27,10 +28,30 @@ type runDescriptor struct {
 	entryCount     int
 	entryPageCount int
 	boundPageCount int
+	// The offsets of the entries are in [startOffset, endOffset).
+	startOffset, endOffset event.Offset
+	// isSummary marks the summary of an ArchivedRun. It has no number, and fingerprint pages for entry pages.
+	isSummary bool
 }
 
+func (d runDescriptor) getFileName() string {
+	if d.isSummary {
+		return fmt.Sprintf("%016x%s", d.salt, summarySuffix)
+	}
+	return formatRunName(d.number)
+}
+
+func (d runDescriptor) getLayerCount() int {
+	if d.isSummary {
+		return summaryLayerCount
+	}
+	return filterLayerCount
+}
+
+func (d runDescriptor) getFileBytes() int64 { return int64(d.getPageCount()) * pageBytes }
+
 func (d runDescriptor) getFilterPageCount() int {
-	return filterLayerCount * getLayerPageCount(d.entryCount)
+	return d.getLayerCount() * getLayerPageCount(d.entryCount)
 }
 func (d runDescriptor) getFirstBoundPage() int { return d.getFilterPageCount() + d.entryPageCount }
 func (d runDescriptor) getPageCount() int      { return d.getFirstBoundPage() + d.boundPageCount }
@@ -52,11 +73,13 @@ type run struct {
 	filter filter
 	// bounds is guarded by Index.mutex.
 	bounds boundList
+	// isDamaged is set only for a summary, which is then as good as missing.
+	isDamaged atomic.Bool
 }
 
 // loadRun verifies the size of the file that descriptor names.
 func (d directory) loadRun(descriptor runDescriptor) (*run, error) {
-	loaded := &run{runDescriptor: descriptor, fs: d.fs, path: d.getPath(formatRunName(descriptor.number))}
+	loaded := &run{runDescriptor: descriptor, fs: d.fs, path: d.getPath(descriptor.getFileName())}
 	loaded.filter.layerBlockCount = getLayerPageCount(descriptor.entryCount) * filterPageBlocks
 	file, err := loaded.openFile()
 	if err != nil {
@@ -64,14 +87,18 @@ func (d directory) loadRun(descriptor runDescriptor) (*run, error) {
 	}
 	defer file.Close()
 	size, err := file.Size()
-	if expected := int64(descriptor.getPageCount()) * pageBytes; err == nil && size != expected {
+	if expected := descriptor.getFileBytes(); err == nil && size != expected {
 		err = loaded.newDamageError(fmt.Errorf("it has %d bytes, expected %d", size, expected))
 	}
 	return loaded, err
 }
 
 func (r *run) newDamageError(cause error) error {
-	return fmt.Errorf("%w: %s: %w", ErrDamaged, formatRunName(r.number), cause)
+	if r.isSummary {
+		r.isDamaged.Store(true)
+		return fmt.Errorf("%w: %s: %w", errDamagedSummary, r.getFileName(), cause)
+	}
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, r.getFileName(), cause)
 }
 
 // openFile reports no damage for a transient error such as EMFILE or a single EIO,
@@ -111,8 +138,8 @@ func (r *run) readPages(file vfs.File, buffer pageBuffer, firstPage int) error {
 	if err != nil && !errors.Is(err, syscall.EIO) && !errors.Is(err, io.EOF) {
 		return err
 	}
-	for i := 0; err == nil && i < buffer.getPageCount(); i++ {
-		err = buffer.getPage(i).verifyChecksum(r.salt, firstPage+i)
+	if err == nil {
+		err = buffer.verifyChecksums(r.salt, firstPage)
 	}
 	if err != nil {
 		return r.newDamageError(err)
@@ -149,12 +176,8 @@ func (r *run) findOffsets(files *filePool, hash uint64) (offsets []event.Offset,
 		if err := r.readPages(file.File, current[:], pageNumber); err != nil {
 			return nil, err
 		}
-		entryCount := current.getEntryCount()
-		index := sort.Search(entryCount, func(i int) bool { return current.getEntry(i).hash >= hash })
-		for ; index < entryCount && current.getEntry(index).hash == hash; index++ {
-			offsets = append(offsets, current.getEntry(index).offset)
-		}
-		if index < maxPageEntries {
+		var isContinued bool
+		if offsets, isContinued = current.appendOffsets(offsets, hash); !isContinued {
 			break
 		}
 	}
@@ -163,13 +186,13 @@ func (r *run) findOffsets(files *filePool, hash uint64) (offsets []event.Offset,
 
 // pageScanner reads the pages in [nextPage, endPage) of a run sequentially.
 type pageScanner struct {
-	run               *run
+	readPages         func(buffer pageBuffer, firstPage int) error
 	nextPage, endPage int
 	buffer, unread    pageBuffer
 }
 
-func newPageScanner(source *run, firstPage, endPage, readPages int) *pageScanner {
-	return &pageScanner{run: source, nextPage: firstPage, endPage: endPage, buffer: newPageBuffer(min(readPages, endPage-firstPage))}
+func newPageScanner(readPages func(pageBuffer, int) error, firstPage, endPage, pagesPerRead int) *pageScanner {
+	return &pageScanner{readPages: readPages, nextPage: firstPage, endPage: endPage, buffer: newPageBuffer(min(pagesPerRead, endPage-firstPage))}
 }
 
 func (s *pageScanner) hasNext() bool { return s.nextPage < s.endPage }
@@ -178,7 +201,7 @@ func (s *pageScanner) hasNext() bool { return s.nextPage < s.endPage }
 func (s *pageScanner) readNext() (*page, error) {
 	if len(s.unread) == 0 {
 		filled := s.buffer[:min(len(s.buffer), (s.endPage-s.nextPage)*pageBytes)]
-		if err := s.run.scanPages(filled, s.nextPage); err != nil {
+		if err := s.readPages(filled, s.nextPage); err != nil {
 			return nil, err
 		}
 		s.unread = filled
@@ -193,7 +216,7 @@ func (s *pageScanner) readNext() (*page, error) {
 type runSource struct{ scanner *pageScanner }
 
 func newRunSource(source *run, firstHash uint64) runSource {
-	return runSource{scanner: newPageScanner(source, source.getHomePage(firstHash), source.getFirstBoundPage(), transferPages)}
+	return runSource{scanner: newPageScanner(source.scanPages, source.getHomePage(firstHash), source.getFirstBoundPage(), transferPages)}
 }
 
 func (s runSource) appendNext(buffer []entry) ([]entry, error) {

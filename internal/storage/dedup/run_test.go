@@ -43,7 +43,7 @@ func TestDescriptorCountDoesNotGrowWithTheIndex(t *testing.T) {
 
 func TestLookupSurvivesTheMergeOfItsCandidate(t *testing.T) {
 	f := newFlushedFixture(t)
-	candidate := f.index.collectCandidates("id-0", f.index.hashRequestID("id-0")).runs[0]
+	candidate := f.index.startSearch("id-0", nil).candidateRuns[0]
 	f.disk.SetFaultHook(func(vfs.Operation, string) error {
 		f.disk.SetFaultHook(nil)
 		for f.index.hasRun(candidate) {

@@ -14,9 +14,14 @@ type shard uint8
 const allHashes shard = 0
 
 // listOutputShards returns the shards of the runs that take entryCount entries of source.
-func (x *Index) listOutputShards(source shard, entryCount int) (shards []shard) {
-	if source != allHashes || entryCount < minSplitTableCount*x.maxTableEntries {
-		return []shard{source}
+func (x *Index) listOutputShards(source shard, entryCount int) []shard {
+	return source.splitIf(entryCount >= minSplitTableCount*x.maxTableEntries)
+}
+
+// splitIf returns all shards if s is allHashes and isLarge, and otherwise s.
+func (s shard) splitIf(isLarge bool) (shards []shard) {
+	if s != allHashes || !isLarge {
+		return []shard{s}
 	}
 	for prefix := range shard(shardCount) {
 		shards = append(shards, prefix+1)

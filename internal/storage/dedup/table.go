@@ -18,6 +18,7 @@ type table struct {
 	// Insert writes these fields until it sets isSealed, and Maintain reads them afterwards.
 	entryCount  int
 	logBytes    int
+	startOffset event.Offset
 	bounds      boundSet
 	logPosition event.LogPosition
 	isSealed    bool

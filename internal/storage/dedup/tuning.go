@@ -27,6 +27,8 @@ const (
 	boundSetEntryBytes = 40
 	// maxDecodedBatches bounds the batches that lookups decompress at once. Each takes up to event.MaxBatchBytes.
 	maxDecodedBatches = 4
+	// probeGroupSize IDs prefetch about 500 cache lines, which the first-level cache holds.
+	probeGroupSize = 32
 	// admissionInterval is explained at OfferBatch.
 	admissionInterval = 8
 )
@@ -72,4 +74,24 @@ const (
 	sufficientLayerCount = 4
 	// minSplitTableCount is the size, in full tables, from which the output of a merge is split.
 	minSplitTableCount = 256
+)
+
+// The archived index. See journal/archived-index.md.
+const (
+	// summaryLayerCount filter layers pass 8 in 10,000 absent hashes, and the fingerprints 1 in 8,000 of those.
+	// Together they take 30.9 bits an entry.
+	summaryLayerCount = 5
+	// partPages is the size of an object: 4 MiB. maxPartUploads of them are in flight.
+	partPages      = 1024
+	maxPartUploads = 4
+	// archiveReadPages is the size of a sequential read of the archive: 2 MiB.
+	archiveReadPages = partPages / 2
+	// An archived run absorbs the newer ones once they have 1/archivedMergeRatio of its entries. If they have
+	// filteredEntryCount, which is what the default memory has good filters for, maxRewriteRatio applies.
+	archivedMergeRatio = 3
+	filteredEntryCount = 400_000_000
+	// defaultSplitEntryCount is the size from which an archived run is split into shards.
+	defaultSplitEntryCount = 64 << 20
+	// Summaries are part of a Checkpoint up to this size, or to that of the other runs.
+	maxCopiedSummaryBytes = 64 << 20
 )

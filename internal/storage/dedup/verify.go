@@ -3,6 +3,7 @@ package dedup
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -11,11 +12,11 @@ import (
 const DirectoryName = "index"
 
 // Verify checks every checksum of the index in path, writes nothing, and calls reportDamage for
-// each damaged file. An index that was never flushed is intact.
+// each damaged file. An index that was never flushed is intact, and so is one that has yet to download a summary.
 func Verify(fileSystem vfs.FS, path string, reportDamage func(path, detail string)) error {
 	files := directory{fs: fileSystem, path: path}
 	filterDamage := func(name string, err error) error {
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, ErrDamaged) || errors.Is(err, errDamagedSummary) {
 			reportDamage(files.getPath(name), err.Error())
 			return nil
 		}
@@ -25,8 +26,8 @@ func Verify(fileSystem vfs.FS, path string, reportDamage func(path, detail strin
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return filterDamage(manifestName, err)
 	}
-	for _, descriptor := range contents.runs {
-		if err := filterDamage(formatRunName(descriptor.number), files.verifyRun(descriptor)); err != nil {
+	for _, descriptor := range slices.Concat(contents.runs, files.listStoredSummaries(contents)) {
+		if err := filterDamage(descriptor.getFileName(), files.verifyRun(descriptor)); err != nil {
 			return err
 		}
 	}
@@ -38,8 +39,19 @@ func (d directory) verifyRun(descriptor runDescriptor) error {
 	if err != nil {
 		return err
 	}
-	for scanner := newPageScanner(opened, 0, opened.getPageCount(), transferPages); err == nil && scanner.hasNext(); {
+	for scanner := newPageScanner(opened.scanPages, 0, opened.getPageCount(), transferPages); err == nil && scanner.hasNext(); {
 		_, err = scanner.readNext()
 	}
 	return err
+}
+
+// listStoredSummaries returns the summaries of contents whose files exist.
+func (d directory) listStoredSummaries(contents manifest) (summaries []runDescriptor) {
+	names, _ := d.fs.List(d.path) // After an error, all count as missing.
+	for _, current := range contents.archived.runs {
+		if slices.Contains(names, current.summary.getFileName()) {
+			summaries = append(summaries, current.summary)
+		}
+	}
+	return summaries
 }

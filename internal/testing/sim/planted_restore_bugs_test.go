@@ -52,6 +52,13 @@ var plantedRestoreBugs = []struct {
 		"listing.AddManifestObject(manifest)", "listing.AddManifestObject(archive.Manifest{Version: manifest.Version})"}},
 	{"TestOnlyTheOriginalAndItsBackupAreComplete", plantedBug{"plain-copy-is-complete", "server/voter/restore/completeness.go",
 		"if verdict == directoryid.Matches", "if verdict != directoryid.Absent"}},
+
+	{"TestDamagedSummaryHidesNoIDAndIsDownloadedAgain", plantedBug{"damaged-summary-proves-absence", "storage/dedup/archived_tier.go",
+		"s.isAdoptionDue.Store(true)\n\t\treturn true, nil", "s.isAdoptionDue.Store(true)\n\t\treturn false, nil"}},
+	{"TestDamagedArchivedRunHidesNoIDAndIsReplaced", plantedBug{"unread-archived-run-proves-absence", "storage/dedup/archived_tier.go",
+		"s.hashes.archived)\n\t\tif err != nil {", "s.hashes.archived)\n\t\tif err != nil && offsets != nil {"}},
+	{"TestPowerLossAtEveryStepOfAMigrationKeepsEveryID", plantedBug{"unarchived-run-expires", "storage/dedup/adoption.go",
+		"current.endOffset <= expiry.EndOffset", "current.startOffset < expiry.EndOffset"}},
 }
 
 func checkPlantedRestoreBugs(t *testing.T) {

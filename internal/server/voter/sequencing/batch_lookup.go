@@ -34,15 +34,20 @@ func (e batchRequiredError) Error() string {
 	return fmt.Sprintf("the batch with offset %d has not been read", e.offset)
 }
 
+// fetchedBatches has the batches that a lookup has required so far, by the offsets that it named.
+type fetchedBatches map[event.Offset]event.Batch
+
+func (f fetchedBatches) getBatch(offset event.Offset) (event.Batch, error) {
+	if batch := f[offset]; batch != nil {
+		return batch, nil
+	}
+	return nil, batchRequiredError{offset}
+}
+
 // lookUpInIndex fails with a batchRequiredError if it needs a batch that is neither cached nor in fetched.
-func (p *lookupPool) lookUpInIndex(requestID string, fetched map[event.Offset]event.Batch) (dedup.Result, error) {
+func (p *lookupPool) lookUpInIndex(requestID string, fetched fetchedBatches) (dedup.Result, error) {
 	defer p.indexer.requestMaintenanceIfDue()
-	return p.indexer.index.Lookup(requestID, func(offset event.Offset) (event.Batch, error) {
-		if batch := fetched[offset]; batch != nil {
-			return batch, nil
-		}
-		return nil, batchRequiredError{offset}
-	})
+	return p.indexer.index.Lookup(requestID, fetched.getBatch)
 }
 
 func (p *lookupPool) isArchived(offset event.Offset) bool {
@@ -57,9 +62,16 @@ func (p *lookupPool) readBatches(ctx context.Context, from, end event.Offset) (b
 	return batches, release, nil
 }
 
-// runJob completes job, or passes it to the batch workers.
 func (p *lookupPool) runJob(job lookupJob) {
-	result, err := p.lookUpInIndex(job.requestID, nil)
+	if result, err := p.lookUpInIndex(job.requestID, nil); errors.Is(err, dedup.ErrArchiveRequired) {
+		p.deferToArchivedIndex(job)
+	} else {
+		p.routeResult(job, result, err)
+	}
+}
+
+// routeResult completes job with the result of its search, or passes it to the batch workers.
+func (p *lookupPool) routeResult(job lookupJob, result dedup.Result, err error) {
 	required, isRequired := errors.AsType[batchRequiredError](err)
 	log := p.indexer.log
 	isOld := isRequired && log.IsCold(required.offset) || result.IsFound && log.IsCold(result.Original.Offset)
@@ -211,7 +223,7 @@ func confirmJobs(batch event.Batch, jobs []batchJob) (unconfirmed []batchJob) {
 
 func (p *lookupPool) lookUpWithReads(ctx context.Context, requestID string, fetched map[event.Offset]event.Batch) (dedup.Result, error) {
 	for {
-		result, err := p.lookUpInIndex(requestID, fetched)
+		result, err := p.lookUpWithArchive(ctx, requestID, fetched)
 		required, isRequired := errors.AsType[batchRequiredError](err)
 		if !isRequired {
 			return result, err

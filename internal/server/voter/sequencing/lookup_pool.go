@@ -37,12 +37,14 @@ type lookupPool struct {
 	// The queues are separate, so that an outage of the archive delays no local read, and pacing
 	// delays no read from memory, which answers the resends after a failover.
 	recentJobs, localJobs, archiveJobs batchQueue
+	archivedSearches                   chan lookupJob
 }
 
 func newLookupPool(indexer *indexer) *lookupPool {
 	return &lookupPool{
 		indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), resends: newResendQueue(), results: newResultQueue(),
 		recentJobs: batchQueue{wakeup: notify.NewSignal()}, localJobs: batchQueue{wakeup: notify.NewSignal()}, archiveJobs: batchQueue{wakeup: notify.NewSignal()},
+		archivedSearches: make(chan lookupJob, maxQueuedArchivedSearches),
 	}
 }
 

@@ -47,6 +47,8 @@ type Log interface {
 type Config struct {
 	FS             vfs.FS
 	IndexDirectory string
+	// IndexArchive is dedup.Config.Archive.
+	IndexArchive dedup.ObjectReader
 	// IndexMemoryBytes bounds the index's memory. Zero selects dedup.DefaultMemoryBytes.
 	IndexMemoryBytes int64
 	// DigestBytes is as in dedup.Config.
@@ -109,6 +111,7 @@ type Pipeline struct {
 func New(config Config) (*Pipeline, error) {
 	indexConfig := dedup.Config{
 		FS: config.FS, Directory: config.IndexDirectory, Hash: dedup.SipHash, MemoryBytes: config.IndexMemoryBytes, DigestBytes: config.DigestBytes,
+		Archive: config.IndexArchive,
 	}
 	if err := binary.Read(rand.Reader, binary.LittleEndian, &indexConfig.Key); err != nil {
 		return nil, fmt.Errorf("generate the request ID index's key: %w", err)
@@ -139,6 +142,7 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	group.Go(func() { p.indexer.maintainIndex(ctx) })
 	group.Go(func() { p.lookups.serveResends(ctx) })
 	group.Go(func() { p.lookups.serveResults(ctx) })
+	group.Go(func() { p.lookups.serveArchivedSearches(ctx) })
 	for _, queue := range []*batchQueue{&p.lookups.recentJobs, &p.lookups.localJobs, &p.lookups.archiveJobs} {
 		group.Go(func() { p.lookups.serveBatchJobs(ctx, queue) })
 	}
