@@ -23,9 +23,10 @@ func (p *Pipeline) SubmitBlock(requests []sequencer.Request) {
 		requests = p.removeTopicsAndWriters(isLeader, requests)
 	}
 	for i := range requests {
-		request := &requests[i]
-		request.ContentDigest, request.AbsentBefore = dedup.ComputeDigest(request.Append.Payload), p.index.Probe(request.Append.RequestID)
+		requests[i].ContentDigest = dedup.ComputeDigest(requests[i].Append.Payload)
 	}
+	p.index.ProbeAll(len(requests), func(i int) string { return requests[i].Append.RequestID },
+		func(i int, absentBefore event.Offset) { requests[i].AbsentBefore = absentBefore })
 	if !p.inbox.addBlock(requests) {
 		p.refuseRequests(false, requests, sequencer.ErrNotLeader)
 	}
