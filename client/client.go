@@ -28,6 +28,9 @@ type Config struct {
 	// preference. The client also learns of other members, and uses them when these fail.
 	// It reads from a follower instead of a voter, unless DisableDiscovery is set.
 	Servers []string
+	// Zone, unless empty, is the --zone of the members that the client prefers among those that it has discovered.
+	// The default is the zone of the first gateway or follower in Servers that it connects to.
+	Zone string
 	// Timeout bounds a call whose context has no deadline, retries included. It also bounds how
 	// long a Producer or a tail goes without progress. Zero selects DefaultTimeout.
 	Timeout time.Duration

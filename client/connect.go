@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
@@ -56,8 +57,12 @@ func (s *serverSet) openDataSession(ctx context.Context, address string, preferr
 
 func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferredRole Role) error {
 	var discovery clientproto.Discovery
+	request := clientproto.Request{Kind: clientproto.KindDiscover}
+	if opened.conn.Version() >= wire.Version4 {
+		request.Discovery = s.newDiscoveryQuery()
+	}
 	startTime := time.Now()
-	if err := opened.fetchDocument(ctx, clientproto.KindDiscover, &discovery); errors.Is(err, ErrUnreachable) {
+	if err := opened.requestDocument(ctx, request, &discovery); errors.Is(err, ErrUnreachable) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w: discovery through %s: %w", ErrUnreachable, opened.address, err)
@@ -155,7 +160,7 @@ type connectionRace struct {
 	// hedgeDelay has the meaning of firstHedgeDelay.
 	hedgeDelay time.Duration
 	// maxWidth bounds the attempts that run at once because earlier ones timed out. From the second
-	// timeout on, each starts two attempts: in a lost zone, ten candidates in a row may be silent.
+	// timeout on, each starts two attempts: if zones are unknown, ten candidates in a row may be silent.
 	maxWidth int
 	// recordFailure gets each candidate that fails or exceeds its hedge delay.
 	recordFailure func(address string)
@@ -165,17 +170,17 @@ type connectionRace struct {
 // session that opens.
 func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*session, error) {
 	type result struct {
-		address string
+		server
 		session *session
 		err     error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result)
-	connect := func(address string) {
-		opened, err := s.attemptConnection(ctx, address, race.open)
+	connect := func(candidate server) {
+		opened, err := s.attemptConnection(ctx, candidate.address, race.open)
 		select {
-		case results <- result{address, opened, err}:
+		case results <- result{candidate, opened, err}:
 		case <-ctx.Done():
 			if err == nil {
 				opened.close()
@@ -189,7 +194,7 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 	for startedCount, failedCount, timeoutCount := 0, 0, 0; failedCount < len(candidates); {
 		var hedge <-chan time.Time
 		if permit == nil && startedCount < len(candidates) {
-			go connect(candidates[startedCount].address)
+			go connect(candidates[startedCount])
 			startedCount++
 			delay := hedgeDelay
 			if startedCount < len(candidates) {
@@ -215,8 +220,9 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 			}
 			failedCount, permit = failedCount+1, nil
 			if errors.Is(received.err, os.ErrDeadlineExceeded) {
+				deferZone(candidates[startedCount:], received.zone)
 				if timeoutCount++; timeoutCount > 1 && startedCount < min(len(candidates), failedCount+race.maxWidth-1) {
-					go connect(candidates[startedCount].address)
+					go connect(candidates[startedCount])
 					startedCount++
 				}
 			}
@@ -226,6 +232,7 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 			}
 		case <-hedge:
 			race.recordFailure(candidates[startedCount-1].address)
+			deferZone(candidates[startedCount:], candidates[startedCount-1].zone)
 			if startedCount < len(candidates) {
 				permit = requestHedgePermit(ctx, hedgeDelay, s.measureSchedulingDelay)
 			}

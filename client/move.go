@@ -17,9 +17,10 @@ var (
 	leaderProbe = clientproto.Request{Kind: clientproto.KindFind, RequestID: "quorlog/probe"}
 )
 
-// watchSession makes opened move its calls to another server if its own turns out to be the slower.
+// watchSession makes opened move its calls to another server if its own turns out to be the slower, or is about to stop.
 func (p *sessionPool) watchSession(opened *session, preferredRole Role) {
 	opened.setComparison(func() { p.compareServers(opened, preferredRole) })
+	opened.setDrainHandler(func(moveSpread time.Duration) { p.leaveDrainingServer(opened, preferredRole, moveSpread) })
 }
 
 // compareServers dials only now. A standing second connection would double the handshakes of every

@@ -113,9 +113,7 @@ func (p *sessionPool) adoptAppendSession(opened, replaced *session) *session {
 	if previous := p.appendSession.Swap(opened); previous != nil && previous != replaced {
 		previous.retire() // An unverified session may still be usable.
 	}
-	if opened.role == service.RoleVoter && !p.servers.isConfigured(opened.address) {
-		go p.returnToGateway(opened)
-	}
+	p.startReturn(opened)
 	return opened
 }
 

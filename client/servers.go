@@ -22,8 +22,11 @@ const voterRank = 4
 type server struct {
 	address      string
 	isConfigured bool
-	// role is empty while it is unknown.
-	role        Role
+	// role and zone are empty while they are unknown.
+	role Role
+	zone string
+	// hasDrained is true from the server's announcement of its stop until appends use it again.
+	hasDrained  bool
 	failureTime time.Time
 	// stallTime is when appends last left this gateway because it gave no receipt.
 	stallTime time.Time
@@ -47,6 +50,11 @@ func canSubstitute(role, preferredRole Role) bool {
 // isSuspected is false for a configured server, whose position is the user's choice.
 func (s *server) isSuspected(now time.Time) bool {
 	return !s.isConfigured && now.Sub(s.suspicionTime) <= failurePenalty
+}
+
+// isOutsideZone is false for a configured server too.
+func (s *server) isOutsideZone(zone string) bool {
+	return !s.isConfigured && zone != "" && s.zone != zone
 }
 
 // getRank orders the servers that have not failed, for a request that suits preferredRole.
@@ -86,7 +94,8 @@ type serverSet struct {
 	servers         []server
 	configuredCount int
 	hasConnected    bool
-	// voters is from the last server that passed checkVoters.
+	// zone is the client's own, or empty.
+	zone             string
 	refusals         refusalSeries
 	overloadMoveTime time.Time
 	// silentAddress is that of the last server that was replaced, at silenceTime.
@@ -98,7 +107,10 @@ type serverSet struct {
 }
 
 func newServerSet(ctx context.Context, config Config) *serverSet {
-	set := &serverSet{ctx: ctx, silenceTimeout: config.SilenceTimeout, disableDiscovery: config.DisableDiscovery, measureSchedulingDelay: measureSchedulingDelay}
+	set := &serverSet{
+		ctx: ctx, silenceTimeout: config.SilenceTimeout, disableDiscovery: config.DisableDiscovery, zone: config.Zone,
+		measureSchedulingDelay: measureSchedulingDelay,
+	}
 	for _, address := range config.Servers {
 		if set.findLocked(address) == nil {
 			set.servers = append(set.servers, server{address: address, isConfigured: true})
@@ -128,7 +140,7 @@ func (s *serverSet) listCandidatesAwayFrom(preferredRole Role, silentAddress str
 	if time.Since(s.silenceTime) <= failurePenalty {
 		silentHosts = append(silentHosts, getHost(s.silentAddress))
 	}
-	now := time.Now()
+	now, zone := time.Now(), s.zone
 	oldestFailureTime := now.Add(-failurePenalty)
 	if now.Before(s.searchEndTime) && s.searchStartTime.Before(oldestFailureTime) {
 		oldestFailureTime = s.searchStartTime
@@ -144,7 +156,8 @@ func (s *serverSet) listCandidatesAwayFrom(preferredRole Role, silentAddress str
 	slices.SortStableFunc(candidates, func(a, b server) int {
 		return cmp.Or(compareBools(!canSubstitute(a.role, preferredRole), !canSubstitute(b.role, preferredRole)),
 			a.failureTime.Compare(b.failureTime), compareBools(a.isLastChoice, b.isLastChoice),
-			compareBools(a.isSuspected(now), b.isSuspected(now)), a.getRank(preferredRole)-b.getRank(preferredRole))
+			compareBools(a.isSuspected(now), b.isSuspected(now)), a.getRank(preferredRole)-b.getRank(preferredRole),
+			compareBools(a.isOutsideZone(zone), b.isOutsideZone(zone)))
 	})
 	if preferredRole == service.RoleFollower && candidates[0].role == service.RoleVoter {
 		promoteFollower(candidates, silentHosts)
@@ -168,15 +181,27 @@ func promoteFollower(candidates []server, silentHosts []string) {
 
 // deferRepeatedHosts puts one healthy candidate of each host before the second of any, so that a host that is down costs one connect timeout.
 func deferRepeatedHosts(candidates []server) {
-	if index := slices.IndexFunc(candidates, func(known server) bool { return known.isLastChoice || !known.failureTime.IsZero() }); index >= 0 {
-		candidates = candidates[:index]
-	}
+	candidates = getHealthyPrefix(candidates)
 	firstAddresses := map[string]string{}
 	for _, known := range slices.Backward(candidates) {
 		firstAddresses[getHost(known.address)] = known.address
 	}
 	isRepeated := func(known server) bool { return firstAddresses[getHost(known.address)] != known.address }
 	slices.SortStableFunc(candidates, func(a, b server) int { return compareBools(isRepeated(a), isRepeated(b)) })
+}
+
+// deferZone puts the healthy candidates of zone behind the other healthy ones, so that a zone that is down costs one connect timeout.
+func deferZone(candidates []server, zone string) {
+	if zone != "" {
+		slices.SortStableFunc(getHealthyPrefix(candidates), func(a, b server) int { return compareBools(a.zone == zone, b.zone == zone) })
+	}
+}
+
+func getHealthyPrefix(candidates []server) []server {
+	if index := slices.IndexFunc(candidates, func(known server) bool { return known.isLastChoice || !known.failureTime.IsZero() }); index >= 0 {
+		return candidates[:index]
+	}
+	return candidates
 }
 
 // compareBools orders false before true.
@@ -250,7 +275,11 @@ func (s *serverSet) recordDiscovery(source string, discovery clientproto.Discove
 	defer s.mutex.Unlock()
 	s.hasConnected = true
 	if known := s.findLocked(source); known != nil {
-		known.role = discovery.Role
+		known.role, known.zone = discovery.Role, discovery.Zone
+		// All clients may list the same voters, and would then crowd into one zone.
+		if known.isConfigured && known.role != service.RoleVoter {
+			s.zone = cmp.Or(s.zone, known.zone)
+		}
 	}
 	for role, addresses := range discovery.Addresses {
 		// A random order spreads the clients of a failed member.
@@ -267,7 +296,23 @@ func (s *serverSet) recordDiscovery(source string, discovery clientproto.Discove
 		}
 	}
 	s.servers = s.servers[:min(len(s.servers), s.configuredCount+maxDiscoveredServers)]
+	for i := range s.servers {
+		s.servers[i].zone = cmp.Or(discovery.Zones[s.servers[i].address], s.servers[i].zone)
+	}
 	s.prefetchAddressesLocked()
+}
+
+// newDiscoveryQuery asks for the unknown zones of the configured servers.
+func (s *serverSet) newDiscoveryQuery() *clientproto.DiscoveryQuery {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	query := &clientproto.DiscoveryQuery{}
+	for _, known := range s.servers[:min(s.configuredCount, clientproto.MaxQueriedAddresses)] {
+		if known.zone == "" {
+			query.Addresses = append(query.Addresses, known.address)
+		}
+	}
+	return query
 }
 
 // prefetchAddressesLocked resolves the next candidates, so that the client can change servers during a DNS outage.

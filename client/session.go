@@ -61,6 +61,7 @@ type session struct {
 	watchdog      watchdog
 	isRetired     bool
 	isAbandoned   bool
+	drain         drainNotice
 	// isFlushScheduled is true until the timer of the coalesced requests fires.
 	isFlushScheduled bool
 	// failure is why the connection closed, and matches ErrUnreachable.
@@ -206,6 +207,10 @@ func (s *session) receiveReplies() error {
 		reply, err := clientproto.DecodeReply(frame)
 		if err != nil {
 			return err
+		}
+		if reply.Kind == clientproto.KindDraining {
+			s.recordDrainNotice(reply.MoveSpread)
+			continue
 		}
 		handler, err := s.takeHandler(&reply)
 		if err != nil {

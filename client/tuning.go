@@ -52,6 +52,14 @@ var moveDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 4 * time.Secon
 // gatewayReturnDelays separate the attempts to move appends from a discovered voter to a gateway.
 var gatewayReturnDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: failurePenalty}
 
+// configuredReturnDelays separate the attempts to move appends back to a configured gateway.
+var configuredReturnDelays = backoff.Policy{Min: time.Second, Max: failurePenalty}
+
+// drainRetryDelays separate the attempts to leave a server that is about to stop. Each tries maxDrainCandidates others.
+var drainRetryDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: time.Second}
+
+const maxDrainCandidates = 4
+
 // laggingHedgeDelays are the values of server.minHedgeDelay.
 var laggingHedgeDelays = backoff.Policy{Min: firstHedgeDelay, Max: connectTimeout}
 

@@ -644,6 +644,7 @@ components:
         warnings: {type: array, items: {type: string}}
         assignments: {type: array, items: {$ref: "#/components/schemas/VoterAssignment"}}
         zone: {type: string}
+        draining: {type: boolean}
         settings: {type: array, items: {$ref: "#/components/schemas/Setting"}}
         learners: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
         accepted_attestation: {type: string}

@@ -39,6 +39,7 @@ them, each with the command that restarts it. A member that dies is not restarte
 	addArchiveFlags(flags, &config.Archive)
 	sharesArchive := flags.Bool("share-archive", false, "start an empty log although --archive holds another cluster")
 	flags.BoolVar(&config.IsSecure, "secure", false, "use TLS and tokens, with credentials in DIR/credentials")
+	flags.DurationVar(&config.DrainTimeout, "drain-timeout", 0, "each member's --drain-timeout")
 	flags.DurationVar(&startTimeout, "start-timeout", 2*time.Minute, "how long to wait until every member is ready")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config.CreationFlags = []string{fmt.Sprint("--share-archive=", *sharesArchive)}

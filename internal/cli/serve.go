@@ -75,6 +75,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringSliceVar(&options.voters, "voters", nil, "on a voter: `NAME=ADDRESS,...` of all 1, 3 or 5 voters")
 	flags.BoolVar(&config.AwaitsFork, "await-fork", false, "on a voter with a cloned disk: hold elections and uploads until quorlog cluster fork")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "on a follower or gateway: `ADDRESS,...` of any members")
+	flags.DurationVar(&config.DrainTimeout, "drain-timeout", member.DefaultDrainTimeout, "how long to serve after SIGTERM while clients and load balancers move to other members")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for a voter's log or a follower's cache")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", "", "`DIR` for a voter's freshness marker, which no backup may include (default in "+sharedMemoryDirectory+")")
 	// It is off because it lets a file-level copy pass for the original. Turn it on only where a remount changes inode numbers.

@@ -151,11 +151,17 @@ func (c *fastConn) writeResponse(result appendResult) error {
 	if name, value := getRemedyField(statusCode); name != "" {
 		buffer = append(buffer, "\r\n"+name+": "+value...)
 	}
+	isLast := c.handler.backend.Drain.IsAnnounced() && len(c.received) == 0
+	if isLast {
+		buffer = append(buffer, "\r\nConnection: close"...)
+	}
 	buffer = now.UTC().AppendFormat(append(buffer, "\r\nDate: "...), http.TimeFormat)
 	buffer = strconv.AppendInt(append(buffer, "\r\nContent-Length: "...), int64(len(body)), 10)
 	c.response = append(append(buffer, "\r\n\r\n"...), body...)
-	_, err := c.Write(c.response[len(body):])
-	return err
+	if _, err := c.Write(c.response[len(body):]); err != nil || !isLast {
+		return err
+	}
+	return net.ErrClosed
 }
 
 func (c *fastConn) setDeadline(deadline time.Time) {

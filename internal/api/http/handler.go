@@ -28,6 +28,9 @@ type handler struct {
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if h.backend.Drain.IsAnnounced() {
+		response.Header().Set("Connection", "close")
+	}
 	if err := h.dispatchRequest(response, request); err != nil {
 		// Append endpoints return a *problem.Error, so the default code applies only to reads.
 		failure := problem.ConvertForUser(err, problem.Lagging)

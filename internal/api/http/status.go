@@ -45,6 +45,9 @@ func (h *handler) serveHealth(response http.ResponseWriter, request *http.Reques
 }
 
 func (h *handler) serveReadiness(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	if h.backend.Drain.RecordProbe(); h.backend.Drain.IsAnnounced() {
+		return problem.Errorf(problem.Lagging, "this member is not ready: it is about to stop; use another")
+	}
 	shared, _, _ := h.readinessChecks.Do("", func() (any, error) { return h.backend.GetStatus(), nil })
 	status := shared.(service.Status)
 	if status.IsReady {

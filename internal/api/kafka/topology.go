@@ -64,13 +64,17 @@ func getAddressPriority(member service.Member) (priority int) {
 }
 
 func newTopology(members []service.Member) (built topology) {
-	var slowGateways []broker
+	var slowGateways, drainingGateways []broker
 	for _, member := range selectAddressOwners(members) {
 		host, portText, _ := net.SplitHostPort(member.KafkaAddress)
 		port, err := strconv.ParseUint(portText, 10, 16)
 		added := broker{kmsg.MetadataResponseBroker{NodeID: getNodeID(member), Host: host, Port: int32(port)}, member.Name, member.Address, isAliveGateway(member)}
 		switch isAlive := member.State == service.Alive; {
 		case err != nil:
+		case member.IsDraining():
+			if member.Role == service.RoleGateway {
+				drainingGateways = append(drainingGateways, added)
+			}
 		case member.IsSlowGateway() && isAlive:
 			slowGateways = append(slowGateways, added)
 		case member.Role == service.RoleGateway && isAlive:
@@ -86,6 +90,9 @@ func newTopology(members []service.Member) (built topology) {
 	// The leader's limit on slow gateways also counts those that do not serve this API.
 	if len(slowGateways) > len(built.gateways) {
 		built.gateways = append(built.gateways, slowGateways...)
+	}
+	if len(built.gateways) == 0 {
+		built.gateways = drainingGateways
 	}
 	built.coordinators = selectBrokers(built.gateways, newRoutingKey("coordinators"), coordinatorCount)
 	return built

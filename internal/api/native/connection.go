@@ -33,6 +33,8 @@ type connection struct {
 	idBuffer           [binary.MaxVarintLen64]byte
 	// hasBufferedRequest is true while another request is already received, so more replies are due.
 	hasBufferedRequest atomic.Bool
+	// watchesDrain is true once the client has asked for clientproto.KindDraining.
+	watchesDrain atomic.Bool
 
 	mutex              sync.Mutex
 	hasAppended        bool
@@ -105,7 +107,11 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	case clientproto.KindElectionEvents:
 		c.sendDocument(request.ID, backend.ListElectionEvents())
 	case clientproto.KindDiscover:
-		discovery := c.server.discovery.getSample(backend.Inspector)
+		if request.Discovery != nil {
+			c.watchesDrain.Store(true)
+			c.sendDrainNotice()
+		}
+		discovery := c.server.discovery.getSample(backend.Inspector, request.Discovery)
 		if backend.ListSharedKafkaKeys != nil {
 			discovery.SharedKafkaKeys = backend.ListSharedKafkaKeys()
 		}

@@ -15,20 +15,22 @@ import (
 type discoveryCache struct {
 	mutex  sync.Mutex
 	sample clientproto.Discovery
+	// zones has the zone of each member that has one, by address.
+	zones  map[string]string
 	expiry time.Time
 }
 
-// getSample returns a random, immutable sample of the live members.
-func (c *discoveryCache) getSample(inspector service.Inspector) clientproto.Discovery {
+// getSample returns a random, immutable sample of the live members. It has zones only if query is not nil.
+func (c *discoveryCache) getSample(inspector service.Inspector, query *clientproto.DiscoveryQuery) clientproto.Discovery {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now := time.Now(); now.After(c.expiry) {
-		addresses := make(map[service.Role][]string)
 		members := inspector.ListMembers()
-		for _, index := range rand.Perm(len(members)) {
-			member := &members[index]
-			if isRecommended(member) && len(addresses[member.Role]) < discoveryAddressesPerRole {
-				addresses[member.Role] = append(addresses[member.Role], member.Address)
+		addresses := sampleAddresses(members)
+		c.zones = map[string]string{}
+		for _, member := range members {
+			if member.Zone != "" {
+				c.zones[member.Address] = member.Zone
 			}
 		}
 		status := inspector.GetStatus()
@@ -36,7 +38,7 @@ func (c *discoveryCache) getSample(inspector service.Inspector) clientproto.Disc
 		if status.Fork != nil && !slices.Contains(status.Voters, service.Endpoint{Name: status.Name, Address: status.Fork.Address}) {
 			status.Assignments, status.Voters = nil, nil
 		}
-		c.sample = clientproto.Discovery{Role: status.Role, Addresses: addresses, Origin: status.Origin, Assignments: status.Assignments}
+		c.sample = clientproto.Discovery{Role: status.Role, Zone: status.Zone, Addresses: addresses, Origin: status.Origin, Assignments: status.Assignments}
 		if status.FeatureLevel < wire.FeatureLevel4 {
 			c.sample.Voters = status.Voters
 		}
@@ -44,11 +46,46 @@ func (c *discoveryCache) getSample(inspector service.Inspector) clientproto.Disc
 			c.expiry = now.Add(incompleteCacheLifetime)
 		}
 	}
-	return c.sample
+	sample := c.sample
+	if query != nil && len(c.zones) > 0 {
+		sample.Zones = map[string]string{}
+		for _, address := range slices.Concat(query.Addresses, sample.Addresses[service.RoleGateway], sample.Addresses[service.RoleFollower]) {
+			if zone := c.zones[address]; zone != "" {
+				sample.Zones[address] = zone
+			}
+		}
+	}
+	return sample
+}
+
+// sampleAddresses takes the members of a role from the zones in turn, so that a client learns of some in its own zone and in the others.
+func sampleAddresses(members []service.Member) map[service.Role][]string {
+	type group struct {
+		role service.Role
+		zone string
+	}
+	// rounds[i] has the i-th member of each group.
+	var rounds [discoveryAddressesPerRole][]*service.Member
+	counts := map[group]int{}
+	for _, index := range rand.Perm(len(members)) {
+		member := &members[index]
+		if key := (group{member.Role, member.Zone}); counts[key] < len(rounds) && isRecommended(member) {
+			rounds[counts[key]] = append(rounds[counts[key]], member)
+			counts[key]++
+		}
+	}
+	addresses := make(map[service.Role][]string)
+	for _, member := range slices.Concat(rounds[:]...) {
+		if len(addresses[member.Role]) < discoveryAddressesPerRole {
+			addresses[member.Role] = append(addresses[member.Role], member.Address)
+		}
+	}
+	return addresses
 }
 
 // isRecommended includes slow voters, which are a client's last choice in any case.
 func isRecommended(member *service.Member) bool {
 	delaysClients := func(impairment service.Impairment) bool { return impairment.Cause != service.ImpairmentUDPBlocked }
-	return member.State == service.Alive && (member.Role == service.RoleVoter || !slices.ContainsFunc(member.Impairments, delaysClients))
+	return member.State == service.Alive && !member.IsDraining() &&
+		(member.Role == service.RoleVoter || !slices.ContainsFunc(member.Impairments, delaysClients))
 }

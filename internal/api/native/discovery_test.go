@@ -22,7 +22,7 @@ func TestDiscoveryOmitsDeadAndSlowGateways(t *testing.T) {
 		newMember("slow", service.RoleGateway, service.Alive, service.ImpairmentSlow),
 		newMember("without-udp", service.RoleGateway, service.Alive, service.ImpairmentUDPBlocked),
 		newMember("slow-voter", service.RoleVoter, service.Alive, service.ImpairmentSlow),
-	}})
+	}}, nil)
 	for role, expected := range map[service.Role][]string{service.RoleGateway: {"healthy", "without-udp"}, service.RoleVoter: {"slow-voter"}} {
 		if actual := slices.Sorted(slices.Values(sample.Addresses[role])); !slices.Equal(actual, expected) {
 			t.Errorf("the sample has the %ss %q, expected %q", role, actual, expected)

@@ -36,7 +36,9 @@ type Server struct {
 // NewServer returns a Server. It starts no goroutine.
 func NewServer(backend service.Backend, logger *slog.Logger) *Server {
 	readSlots := make(chan struct{}, readSlotCount)
-	return &Server{backend: backend, logger: logger, readSlots: readSlots, cpu: budget.CPUSaturation{Slots: readSlots}, connections: make(map[*connection]struct{})}
+	server := &Server{backend: backend, logger: logger, readSlots: readSlots, cpu: budget.CPUSaturation{Slots: readSlots}, connections: make(map[*connection]struct{})}
+	backend.Drain.Subscribe(server.sendDrainNotices)
+	return server
 }
 
 // ServeConn is the transport.Handler of transport.ChannelClient.
@@ -66,10 +68,13 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 // their replies are flushed, or until ctx ends.
 func (s *Server) Drain(ctx context.Context) {
 	s.isDraining.Store(true)
-	s.mutex.Lock()
-	connections := slices.Collect(maps.Keys(s.connections))
-	s.mutex.Unlock()
-	for _, current := range connections {
+	for _, current := range s.listConnections() {
 		current.waitUntilAnswered(ctx)
 	}
+}
+
+func (s *Server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.connections))
 }

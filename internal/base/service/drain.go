@@ -3,6 +3,8 @@ package service
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,4 +27,53 @@ func GetDrainLimits(serving context.Context) DrainLimits {
 	}
 	// These outlast a failover, and an append with the default deadline.
 	return DrainLimits{GracePeriod: 1500 * time.Millisecond, Timeout: DefaultTimeout + time.Second}
+}
+
+// DrainState tells a member's APIs that it is about to stop, while it still serves. It is safe for concurrent use.
+// A nil DrainState is never announced.
+type DrainState struct {
+	// MoveSpread is the time over which the member's clients spread their moves. With 0, they move when their connections close.
+	MoveSpread time.Duration
+
+	isAnnounced atomic.Bool
+	// lastProbeTime is nil before the first request for /readyz.
+	lastProbeTime atomic.Pointer[time.Time]
+	mutex         sync.Mutex
+	subscribers   []func()
+}
+
+// IsAnnounced is one atomic load.
+func (d *DrainState) IsAnnounced() bool { return d != nil && d.isAnnounced.Load() }
+
+// Announce sets IsAnnounced, and then calls the subscribers. It is idempotent.
+func (d *DrainState) Announce() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.isAnnounced.Swap(true) {
+		for _, subscriber := range d.subscribers {
+			subscriber()
+		}
+	}
+}
+
+// Subscribe registers a callback that must not block. It is not called if the stop is already announced.
+func (d *DrainState) Subscribe(subscriber func()) {
+	if d != nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.subscribers = append(d.subscribers, subscriber)
+	}
+}
+
+// RecordProbe records a request for /readyz, whose sender may direct clients to this member.
+func (d *DrainState) RecordProbe() {
+	if d != nil {
+		d.lastProbeTime.Store(new(time.Now()))
+	}
+}
+
+// WasProbedWithin reports whether the last RecordProbe is at most maxAge old.
+func (d *DrainState) WasProbedWithin(maxAge time.Duration) bool {
+	lastProbeTime := d.lastProbeTime.Load()
+	return lastProbeTime != nil && time.Since(*lastProbeTime) <= maxAge
 }

@@ -1,5 +1,9 @@
 package service
 
+import (
+	"slices"
+)
+
 // ImpairmentCause classifies the fault of a member that is alive.
 type ImpairmentCause string
 
@@ -15,6 +19,8 @@ const (
 	ImpairmentUDPBlocked ImpairmentCause = "udp_blocked"
 	// ImpairmentSlow is the verdict of the member's role, on evidence other than gossip's.
 	ImpairmentSlow ImpairmentCause = "slow"
+	// ImpairmentDraining is a member's own statement that it is about to stop.
+	ImpairmentDraining ImpairmentCause = "draining"
 )
 
 // Impairment is one member's report about itself or another.
@@ -23,4 +29,11 @@ type Impairment struct {
 	Reporter string          `json:"reporter"`
 	// Evidence is a phrase with the measured values.
 	Evidence string `json:"evidence"`
+}
+
+// IsDraining reports whether m has announced that it is about to stop.
+func (m Member) IsDraining() bool {
+	return slices.ContainsFunc(m.Impairments, func(impairment Impairment) bool {
+		return impairment.Cause == ImpairmentDraining && impairment.Reporter == m.Name
+	})
 }

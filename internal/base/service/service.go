@@ -32,6 +32,8 @@ type Backend struct {
 	VoterAssigner
 	HistoryGuard HistoryGuard
 	Resources    *budget.Resources
+	// Drain may be nil.
+	Drain *DrainState
 	// ReadSupport may be nil.
 	ReadSupport *ReadSupport
 	// GetGatewayHealth is nil except on a gateway.

@@ -61,6 +61,8 @@ type Status struct {
 	WaitingFor []string `json:"waiting_for"`
 	// IsReady is true when the member can serve the requests of its role.
 	IsReady bool `json:"ready"`
+	// IsDraining is true from a member's SIGTERM until it exits. It then serves, and is not ready.
+	IsDraining bool `json:"draining,omitempty"`
 	// ClusterID is empty until the member knows it.
 	ClusterID string `json:"cluster_id"`
 	// AllowsUnpinnedReads is as in HistoryGuard. Only the native API reports it, because its clients apply the guard.

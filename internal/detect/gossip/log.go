@@ -39,6 +39,7 @@ func (s *Service) logChange(ctx context.Context, changed service.Member) {
 // logReport warns only of blocked UDP, which never ends without an operator.
 func (s *Service) logReport(changed swim.ReportChange) {
 	switch logger := s.config.Logger.With("peer", changed.Name, "cause", changed.Cause); {
+	case changed.Cause == service.ImpairmentDraining: // The member logs that itself.
 	case changed.Evidence == "":
 		logger.Info("member is no longer impaired")
 	case changed.Cause == service.ImpairmentUDPBlocked:

@@ -136,7 +136,7 @@ func (s *Service) ListMembers() []service.Member {
 	return s.node.ListMembers(clock.Now())
 }
 
-// ListEndpoints returns the alive and suspect members of role, sorted by name. It returns
+// ListEndpoints returns the alive and suspect members of role, sorted by name, without draining gateways. It returns
 // voters in every state. The result is cached, and must not be modified.
 func (s *Service) ListEndpoints(role service.Role) []service.Endpoint {
 	s.mutex.Lock()
@@ -171,6 +171,13 @@ func (s *Service) ListImpairments(name string) []service.Impairment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.node.ListImpairments(name)
+}
+
+// ListDrainingNames returns the members that have announced their stop, sorted.
+func (s *Service) ListDrainingNames() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.node.ListImpairedNames(service.ImpairmentDraining)
 }
 
 // Run takes part in gossip until ctx ends, and then announces that this member has left.

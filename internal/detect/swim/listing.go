@@ -19,7 +19,7 @@ func (n *Node) ListMembers(now clock.Instant) []service.Member {
 	return described
 }
 
-// ListEndpoints returns the alive and suspect members of role, sorted by name. It returns
+// ListEndpoints returns the alive and suspect members of role, sorted by name, without draining gateways. It returns
 // voters in every state, because gossip never gates the commit path. The result is immutable.
 func (n *Node) ListEndpoints(role service.Role) []service.Endpoint {
 	return n.getListing(role).all
@@ -41,7 +41,10 @@ func (n *Node) getListing(role service.Role) endpointListing {
 	if isCached {
 		return listing
 	}
-	members := slices.DeleteFunc(n.listAll(), func(m *member) bool { return m.Role != role || role != service.RoleVoter && !m.listedState.isLive() })
+	members := slices.DeleteFunc(n.listAll(), func(m *member) bool {
+		return m.Role != role || role != service.RoleVoter && !m.listedState.isLive() ||
+			role == service.RoleGateway && n.hasImpairment(m, service.ImpairmentDraining)
+	})
 	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.Name, b.Name) })
 	listing.byZone = map[string][]service.Endpoint{}
 	for _, m := range members {

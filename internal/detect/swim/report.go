@@ -116,13 +116,19 @@ func (n *Node) ReportImpairment(now clock.Instant, name string, cause service.Im
 func (n *Node) publishReport(r report) {
 	// The process ID rises with the start time, so a restarted reporter supersedes its old reports.
 	r.sequence = n.self.processID + n.allocateSequence()
-	n.reports.storeReport(n.now, r)
+	n.storeReport(r)
+}
+
+func (n *Node) storeReport(r report) {
+	if n.reports.storeReport(n.now, r); r.Cause == service.ImpairmentDraining {
+		delete(n.endpointCache, service.RoleGateway)
+	}
 }
 
 func (n *Node) mergeReports(reports []report) {
 	for _, r := range reports {
 		if r.Reporter != n.self.Name {
-			n.reports.storeReport(n.now, r)
+			n.storeReport(r)
 		}
 	}
 }

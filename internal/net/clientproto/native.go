@@ -78,6 +78,9 @@ const (
 	KindDocument
 	KindDone
 	KindProblem
+	// KindDraining answers no request, and has the correlation ID 0. It tells a client that has sent a
+	// DiscoveryQuery that the member is about to stop, and precedes the Discovery if that is already announced.
+	KindDraining
 )
 
 // Discovery tells a client where else it can connect. Unlike the member list, its size does not
@@ -87,6 +90,9 @@ type Discovery struct {
 	Role service.Role `json:"role"`
 	// Addresses holds a few live members of each role.
 	Addresses map[service.Role][]string `json:"addresses"`
+	// Zone is that of the answering member. Zones has the known zones of Addresses, and of the DiscoveryQuery's.
+	Zone  string            `json:"zone,omitempty"`
+	Zones map[string]string `json:"zones,omitempty"`
 	// Origin is nil while the member follows no leader.
 	Origin *service.LeaderIdentity `json:"origin,omitempty"`
 	// Assignments is service.Status.Assignments.

@@ -10,7 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
-// Reply is a message from a server. Kind selects which of the last four fields is used.
+// Reply is a message from a server. Kind selects which of the fields after ID is used.
 //
 //	correlation ID uvarint | body
 //
@@ -20,6 +20,7 @@ import (
 //	              or if filtered, the log position, the log position's append if flagged, and the records of an event.Selection
 //	KindDocument  JSON, to the end of the payload
 //	KindDone      empty
+//	KindDraining  move spread ms uvarint
 //	KindProblem   problem.Error | from wire version 4, and only if it is not 0: retry delay ms uvarint
 type Reply struct {
 	Kind transport.Kind
@@ -29,6 +30,8 @@ type Reply struct {
 	Page     service.Page
 	Document []byte
 	Problem  *problem.Error
+	// MoveSpread is service.DrainState.MoveSpread.
+	MoveSpread time.Duration
 }
 
 // Err returns Problem as an error, which is nil for a successful reply.
@@ -66,6 +69,8 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 	switch r.Kind {
 	case KindReceipt:
 		r.Receipt.Encode(&encoder)
+	case KindDraining:
+		encodeDuration(&encoder, r.MoveSpread)
 	case KindDocument:
 		return conn.Queue(r.Kind, encoder.Buffer, r.Document)
 	case KindProblem:
@@ -112,6 +117,8 @@ func DecodeReply(frame transport.Frame) (Reply, error) {
 		if decoder.Len() > 0 {
 			reply.Problem.RetryDelay = time.Duration(min(decoder.ReadUvarint(), uint64(service.MaxTimeout.Milliseconds()))) * time.Millisecond
 		}
+	case KindDraining:
+		reply.MoveSpread = decodeDuration(decoder)
 	case KindDone:
 	default:
 		decoder.Failf("frame kind %d is not a reply", frame.Kind)

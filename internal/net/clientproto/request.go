@@ -28,6 +28,7 @@ import (
 //	KindCheckKafkaConsumer  routing key u64
 //	KindTransfer  successor bytes
 //	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
+//	KindDiscover  [DiscoveryQuery]
 //	KindSetSetting  name bytes | value bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
 //	KindWriteCursor  see encodeCursorWrite
@@ -59,6 +60,8 @@ type Request struct {
 	Successor string
 	// Assignment is set for KindAssignVoter.
 	Assignment *service.AssignRequest
+	// Discovery may be set for KindDiscover.
+	Discovery *DiscoveryQuery
 	// Setting is set for KindSetSetting, with only Name and Value.
 	Setting *service.Setting
 	// RoutingKey is the subject of KindCheckKafkaConsumer.
@@ -96,6 +99,8 @@ func (r *Request) Encode(buffer []byte) []byte {
 		}
 	case KindAssignVoter:
 		encodeAssignRequest(&encoder, r.Assignment)
+	case KindDiscover:
+		r.Discovery.encode(&encoder)
 	case KindSetSetting:
 		encoder.PutString(r.Setting.Name)
 		encoder.PutString(r.Setting.Value)
@@ -142,6 +147,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		err = event.ValidateRequestID("request ID", request.RequestID)
 	case KindAssignVoter:
 		request.Assignment = decodeAssignRequest(decoder)
+	case KindDiscover:
+		request.Discovery = decodeDiscoveryQuery(decoder)
 	case KindSetSetting:
 		request.Setting = &service.Setting{Name: decoder.ReadString(), Value: decoder.ReadString()}
 	case KindCheckKafkaConsumer:
@@ -156,7 +163,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q. To replace a voter, use `quorlog voters assign`",
 				request.Attestation, service.AttestNotRestored)
 		}
-	case KindTicket, KindListTopics, KindListSettings, KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
+	case KindTicket, KindListTopics, KindListSettings, KindStatus, KindMembers, KindPing, KindElections, KindElectionEvents:
 	default:
 		decoder.Failf("frame kind %d is not a request", frame.Kind)
 	}

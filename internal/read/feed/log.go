@@ -41,9 +41,18 @@ type Config struct {
 	GetLeadership func() service.Leadership
 	GetLeaderHash func() uint64
 	ListEndpoints func(service.Role) []service.Endpoint
+	// Placement may be nil. It is called with no lock of the Log held.
+	Placement Placement
 	// Scheduler receives the latency of each commit, and tells when fetches must yield.
 	Scheduler *background.Scheduler
 	Logger    *slog.Logger
+}
+
+// Placement is what gossip knows beyond the members' addresses.
+type Placement interface {
+	GetZone(name string) string
+	GroupEndpointsByZone(role service.Role) map[string][]service.Endpoint
+	ListDrainingNames() []string
 }
 
 // Log is a member's view of the committed log: the tail in memory, then the Store, then other
@@ -128,6 +137,9 @@ func (l *Log) LogPosition() event.LogPosition {
 	defer l.mutex.Unlock()
 	return l.view.LogPosition()
 }
+
+// CountChildren returns the number of feeds that this member sends.
+func (l *Log) CountChildren() int { return int(l.childCount.Load()) }
 
 // IsReady reports whether the member has reached a log position that the leader confirmed to this process.
 func (l *Log) IsReady() bool {
@@ -259,6 +271,12 @@ func (l *Log) getTopology() feedplan.Topology {
 		Leader:    l.config.GetLeadership().Leader,
 		Voters:    l.config.ListEndpoints(service.RoleVoter),
 		Followers: l.config.ListEndpoints(service.RoleFollower),
+	}
+	if placement := l.config.Placement; placement != nil {
+		if topology.DrainingNames, topology.Zone = placement.ListDrainingNames(), placement.GetZone(topology.Name); topology.Zone != "" {
+			topology.ZoneVoters = placement.GroupEndpointsByZone(service.RoleVoter)[topology.Zone]
+			topology.ZoneFollowers = placement.GroupEndpointsByZone(service.RoleFollower)[topology.Zone]
+		}
 	}
 	now := clock.Now()
 	l.mutex.Lock()

@@ -51,7 +51,7 @@ type SourceSelector struct {
 }
 
 // RankSources lists the sources for one request: followers, which are off the commit path; then
-// non-leader voters; then those of both that failed recently; and last the leader.
+// non-leader voters; then those of both that failed recently; and last the leader. Within a role, the own zone is first.
 func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Source {
 	s.requestCount++
 	followers, failedFollowers := s.splitFailed(now, topology.listOtherFollowers())
@@ -60,7 +60,8 @@ func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Sou
 	voters, leader := topology.splitVoters(0)
 	// Failed sources are removed before the rotation, or the next source would get their turns too.
 	voters, failedVoters := s.splitFailed(now, voters)
-	endpoints := slices.Concat(s.sortByBacklog(followers), s.sortByBacklog(voters), s.sortByBacklog(failedFollowers), s.sortByBacklog(failedVoters), leader)
+	endpoints := slices.Concat(s.sortWithinZones(followers, topology.ZoneFollowers), s.sortWithinZones(voters, topology.ZoneVoters),
+		s.sortByBacklog(failedFollowers), s.sortByBacklog(failedVoters), leader)
 	sources := make([]Source, len(endpoints))
 	for i, endpoint := range endpoints {
 		sources[i] = Source{Endpoint: endpoint, IsLeader: i >= len(endpoints)-len(leader)}
@@ -77,6 +78,12 @@ func (s *SourceSelector) RankRole(now clock.Instant, topology Topology, role ser
 	}
 	healthy, failed := s.splitFailed(now, members)
 	return slices.Concat(s.sortByBacklog(healthy), s.sortByBacklog(failed), leader)
+}
+
+// sortWithinZones is sortByBacklog with the members of the own zone first.
+func (s *SourceSelector) sortWithinZones(endpoints, zoneMembers []service.Endpoint) []service.Endpoint {
+	local, remote := splitByZone(endpoints, zoneMembers)
+	return append(s.sortByBacklog(local), s.sortByBacklog(remote)...)
 }
 
 // sortByBacklog returns a copy of endpoints with the shortest backlog first, and ties in rotation.

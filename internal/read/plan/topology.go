@@ -1,6 +1,7 @@
 package feedplan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -18,21 +19,78 @@ type Topology struct {
 	IsLinkCongested bool
 	// Voters and Followers are sorted by name. They may include the member itself.
 	Voters, Followers []service.Endpoint
+	// Zone may be empty. ZoneVoters and ZoneFollowers name its members, and are sorted by name.
+	Zone                      string
+	ZoneVoters, ZoneFollowers []service.Endpoint
+	// DrainingNames are the members that are about to stop.
+	DrainingNames []string
 }
 
 // RankParents lists the members that a follower or gateway may subscribe to, best first and
 // the leader last.
 //
 // A follower lists only followers with lower names, so there is no cycle even when views differ.
+// A member that is about to stop keeps its position in the tree, and its children take their alternatives.
 func (t Topology) RankParents() []service.Endpoint {
-	if t.Role == service.RoleGateway {
+	var parents []service.Endpoint
+	switch {
+	case t.Role == service.RoleGateway:
 		voters, leader := t.splitVoters(t.hashName())
-		return slices.Concat(takeFirst(rotateLeft(t.Followers, t.hashName()), maxFollowerParents), voters, leader)
+		followers := sortZoneFirst(rotateLeft(t.Followers, t.hashName()), t.ZoneFollowers, t.hashName())
+		parents = slices.Concat(takeFirst(followers, maxFollowerParents), sortZoneFirst(voters, t.ZoneVoters, t.hashName()), leader)
+	case t.Zone != "":
+		parents = t.rankInZone()
+	default:
+		parents = t.rankInTree(t.countRoots(len(t.Voters)))
 	}
-	rootCount := max(1, remoteFanOut*(len(t.Voters)-1))
+	return slices.DeleteFunc(parents, func(parent service.Endpoint) bool {
+		return parent.Name != t.Leader && slices.Contains(t.DrainingNames, parent.Name)
+	})
+}
+
+// countRoots returns how many heads subscribe to voterCount voters, of which one may lead.
+func (t Topology) countRoots(voterCount int) int {
 	if t.IsLinkCongested {
-		rootCount = congestedRootCount
+		return congestedRootCount
 	}
+	return max(1, remoteFanOut*(voterCount-1))
+}
+
+// rankInZone gives each zone its own tree. The feed enters a zone through its voters, or else through one head.
+func (t Topology) rankInZone() []service.Endpoint {
+	local := t
+	local.Voters, _ = splitByZone(t.Voters, t.ZoneVoters)
+	local.Followers, _ = splitByZone(t.Followers, t.ZoneFollowers)
+	rootCount := 1
+	if len(local.Voters) > 1 {
+		rootCount = t.countRoots(len(local.Voters))
+	}
+	parents := slices.DeleteFunc(local.rankInTree(rootCount), func(parent service.Endpoint) bool { return parent.Name == t.Leader })
+	voters, leader := t.splitVoters(0)
+	_, remoteVoters := splitByZone(voters, t.ZoneVoters)
+	return slices.Concat(parents, rotateLeft(remoteVoters, t.hashName()), leader)
+}
+
+// splitByZone separates the endpoints that zoneMembers names from the others, and keeps their order.
+func splitByZone(endpoints, zoneMembers []service.Endpoint) (local, remote []service.Endpoint) {
+	for _, endpoint := range endpoints {
+		if _, isLocal := slices.BinarySearchFunc(zoneMembers, endpoint, func(a, b service.Endpoint) int { return cmp.Compare(a.Name, b.Name) }); isLocal {
+			local = append(local, endpoint)
+		} else {
+			remote = append(remote, endpoint)
+		}
+	}
+	return local, remote
+}
+
+// sortZoneFirst puts the endpoints that zoneMembers names first, sorted and then rotated by shift.
+func sortZoneFirst(endpoints, zoneMembers []service.Endpoint, shift int) []service.Endpoint {
+	local, remote := splitByZone(endpoints, zoneMembers)
+	slices.SortFunc(local, service.Endpoint.Compare)
+	return append(rotateLeft(local, shift), remote...)
+}
+
+func (t Topology) rankInTree(rootCount int) []service.Endpoint {
 	tree := buildTree(t.Name, t.Followers, rootCount)
 	voters, leader := t.splitVoters(t.selectVoterIndex(tree.rank))
 	if tree.parentIndex == noParent {
@@ -74,9 +132,10 @@ func (t Topology) splitVoters(shift int) (replicas, leader []service.Endpoint) {
 	return replicas, leader
 }
 
-// listOtherFollowers starts at a follower that depends on the member's name.
+// listOtherFollowers starts at a follower that depends on the member's name, and in its own zone.
 func (t Topology) listOtherFollowers() []service.Endpoint {
-	return slices.DeleteFunc(rotateLeft(t.Followers, t.hashName()), func(follower service.Endpoint) bool { return follower.Name == t.Name })
+	followers := sortZoneFirst(rotateLeft(t.Followers, t.hashName()), t.ZoneFollowers, t.hashName())
+	return slices.DeleteFunc(followers, func(follower service.Endpoint) bool { return follower.Name == t.Name })
 }
 
 func (t Topology) hashName() int { return int(xxh3.HashString(t.Name) >> 40) }

@@ -49,7 +49,9 @@ func Run(ctx context.Context, config member.Config) error {
 	if !config.OmitsKeyIndex {
 		defer member.StartComponent(addKeyIndex(&role, host, log).Run)()
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	serving, stopServing := host.DrainAfter(ctx)
+	defer stopServing()
+	group, ctx := errgroup.WithContext(serving)
 	group.Go(func() error { return store.maintainCache(ctx, log, host.Identity) })
 	group.Go(func() error { return host.Serve(ctx, role) })
 	return group.Wait()

@@ -12,7 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/server/member"
 )
 
-// Run serves until ctx ends, and then answers the requests in flight.
+// Run serves until ctx ends, then drains, and then answers the requests in flight.
 func Run(ctx context.Context, config member.Config) error {
 	host, err := member.Open(config)
 	if err != nil {
@@ -22,7 +22,9 @@ func Run(ctx context.Context, config member.Config) error {
 	log := host.NewFeed(nil, event.LogPosition{})
 	defer member.StartComponent(log.Run)()
 	host.Metrics.RegisterGateway(host.Uplink.GetHealth)
-	return host.Serve(ctx, member.Role{
+	serving, stopServing := host.DrainAfter(ctx)
+	defer stopServing()
+	return host.Serve(serving, member.Role{
 		Reader: log, KeyIndex: keyindex.NewClient(log), GetStatus: func() service.Status { return getStatus(host) },
 		Handlers: transport.Handlers{transport.ChannelRelay: host.Uplink.ServeRelay},
 	})

@@ -33,7 +33,8 @@ func (h *Host) newBackend(role Role) service.Backend {
 	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, Topics: backend.TopicRegistry}
 	backend.ReadSupport.AdvanceLogTime = (&logstate.TimeAdvancer{State: h.State}).AdvanceLogTime
 	backend.Authenticator = h.Identity.Authenticator
-	backend.HTTPConnections, backend.KafkaConnections = h.Metrics.NewConnectionCounter("http"), h.Metrics.NewConnectionCounter("kafka")
+	backend.HTTPConnections, backend.KafkaConnections = h.clientCounters.http, h.clientCounters.kafka
+	backend.Drain = h.Drain
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
 	backend.ReplicaReporter = &replicaReporter{host: h, inspector: backend.Inspector}
 	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
@@ -71,6 +72,9 @@ func (a roleAdapter) GetStatus() service.Status {
 	// `quorlog status` asks only voters, so the leader warns for the other members.
 	status.Warnings = append(status.Warnings, a.host.Membership.ListWarnings(status.State == service.StateLeader)...)
 	status.Warnings = append(status.Warnings, a.host.kafkaLosses.ListWarnings()...)
+	if a.host.Drain.IsAnnounced() {
+		status.IsDraining, status.IsReady = true, false
+	}
 	if status.Role != service.RoleFollower {
 		status.Appends = a.countAppends()
 	}

@@ -39,6 +39,9 @@ type Config struct {
 	// ReloadSignals requests that CredentialsDirectory be read again.
 	ReloadSignals <-chan os.Signal
 
+	// DrainTimeout bounds how long the member serves after it has announced its stop.
+	DrainTimeout time.Duration
+
 	// DataDirectory holds a voter's log or a follower's cache. Gateways store nothing.
 	DataDirectory string
 	// RuntimeDirectory holds a voter's freshness marker. It is outside DataDirectory.

@@ -7,7 +7,7 @@ import (
 // countConnections returns handlers that count the native port's connections, those of clients
 // separately from those of other members.
 func (h *Host) countConnections(handlers transport.Handlers) transport.Handlers {
-	clients, members := h.Metrics.NewConnectionCounter("native"), h.Metrics.NewConnectionCounter("member")
+	clients, members := h.clientCounters.native, h.Metrics.NewConnectionCounter("member")
 	counting := transport.Handlers{}
 	for channel, handler := range handlers {
 		counter := members

@@ -30,6 +30,7 @@ type Host struct {
 	Metrics    metrics.Registry
 	State      *logstate.Client
 	Scheduler  *background.Scheduler
+	Drain      *service.DrainState
 	// HTTPURL is where clients reach the HTTP API.
 	HTTPURL string
 
@@ -38,6 +39,8 @@ type Host struct {
 	gossip          gossipSwitch
 	kafkaLosses     kafkaapi.LossReport
 	kafkaSharedKeys kafkaapi.SharedKeyDetector
+	// clientCounters count the connections of native, HTTP and Kafka clients.
+	clientCounters struct{ native, http, kafka *service.ConnectionCounter }
 	// log is nil before NewFeed.
 	log           *feed.Log
 	surveyWarning sync.Once
@@ -64,6 +67,9 @@ func Open(config Config) (*Host, error) {
 	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
 	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config), sockets: bound, startTime: time.Now()}
 	h.Metrics, h.Scheduler = metrics.NewRegistry(), new(background.Scheduler)
+	h.clientCounters.native, h.clientCounters.http = h.Metrics.NewConnectionCounter("native"), h.Metrics.NewConnectionCounter("http")
+	h.clientCounters.kafka = h.Metrics.NewConnectionCounter("kafka")
+	h.Drain = &service.DrainState{MoveSpread: config.DrainTimeout / moveSpreadDivisor}
 	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: config.Retained.resolver, SourceIP: bound.getSourceIP()}
 	if err := h.requireClusterID(); err != nil {
 		h.Close()
@@ -155,7 +161,7 @@ func (h *Host) NewFeed(store feed.Store, committed event.LogPosition) *feed.Log 
 	h.log = feed.New(feed.Config{
 		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.Memory.TailBytes, ColdBatchBytes: int(h.Config.Memory.ColdBatchBytes), Dialer: h.Dialer,
 		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, GetLeaderHash: h.Uplink.GetLeaderHash,
-		ListEndpoints: h.listDialedEndpoints, Scheduler: h.Scheduler, Logger: h.Config.Logger,
+		ListEndpoints: h.listDialedEndpoints, Placement: h.Membership, Scheduler: h.Scheduler, Logger: h.Config.Logger,
 	})
 	h.Uplink.SetLog(h.log)
 	h.Membership.Subscribe(func(changed service.Member) {

@@ -34,6 +34,8 @@ func (c Config) validateRoleFlags() error {
 		return fmt.Errorf("--role is %q; use voter, follower or gateway", c.Role)
 	}
 	switch {
+	case c.DrainTimeout < 0:
+		return fmt.Errorf("--drain-timeout is %s; use 0 or more", c.DrainTimeout)
 	case isVoter && len(c.Voters) == 0:
 		return errors.New("a voter needs --voters NAME=ADDRESS,... with every voter, itself included")
 	case isVoter && len(c.JoinAddresses) > 0:

@@ -94,7 +94,7 @@ func (s *storage) reportHealth(ctx context.Context) error {
 		health := c.features.getHealth()
 		health.IsStorageFull = !hasFreeSpace
 		health.IsIneligible = health.IsIneligible || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()
-		isImpaired := s.isImpaired()
+		isImpaired := s.isImpaired() || c.mesh.host.Drain.IsAnnounced()
 		c.applyInput(func(clock.Instant) {
 			// An impaired leader transfers, and no impaired voter succeeds it. Without a leader such a voter
 			// still campaigns, because it may have the longest log, and part of the service is better than none.

@@ -107,7 +107,11 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 		}
 	}()
 	defer context.AfterFunc(ctx, func() {
+		host.AnnounceStop()
 		c.transferBeforeStop(serving)
+		if host.WaitUntilDrained(serving); config.DrainTimeout > 0 {
+			c.transferBeforeStop(serving) // A successor may have become available.
+		}
 		c.tieredLog.waitForSuccessor(serving)
 		stopServing(nil)
 	})()

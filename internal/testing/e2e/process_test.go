@@ -21,14 +21,14 @@ type testProcess struct {
 	exited     chan struct{}
 }
 
-// startProcess runs arguments with only the given environment variables.
+// startProcess runs arguments with only the given environment variables, and one that lets a member stop without a drain.
 func startProcess(t testing.TB, arguments []string, environment ...string) *testProcess {
 	t.Helper()
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	requireNoError(t, err)
 	defer output.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Dir, command.Env = t.TempDir(), append([]string{}, environment...)
+	command.Dir, command.Env = t.TempDir(), append([]string{"QUORLOG_DRAIN_TIMEOUT=0s"}, environment...)
 	command.Stdout, command.Stderr = output, output
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	stdin, err := command.StdinPipe()

@@ -43,6 +43,7 @@ func (c testCluster) setScriptVariables(environment *testscript.Env) error {
 	environment.Setenv("GORACE", "atexit_sleep_ms=0")
 	environment.Setenv("QUORLOG_CLUSTER_FILE", c.ManifestPath())
 	environment.Setenv("QUORLOG_TIMEOUT", waitTimeout.String())
+	environment.Setenv("QUORLOG_DRAIN_TIMEOUT", "0s")
 	environment.Setenv("CLUSTER_ID", c.GetClusterID())
 	environment.Setenv("SPARE_ADDRESS", fmt.Sprint("127.0.0.1:", reserveBasePort(c.t, 1)))
 	for _, member := range c.ListMembers() {

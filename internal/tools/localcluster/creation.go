@@ -56,9 +56,11 @@ func (c *Cluster) GetClusterID() string {
 // pinMemberLocked gives a follower or gateway the current cluster ID. Voters get none, so that their commands also serve a restore.
 func (c *Cluster) pinMemberLocked(member Member) Member {
 	switch index := slices.Index(member.Command, clusterIDFlag); {
-	case member.Role == service.RoleVoter:
 	case c.config.HasReleasedMembers:
-		member.environment = []string{"QUORLOG_CLUSTER_ID=" + c.clusterID}
+		if member.environment = []string{"QUORLOG_DRAIN_TIMEOUT=" + c.config.DrainTimeout.String()}; member.Role != service.RoleVoter {
+			member.environment = append(member.environment, "QUORLOG_CLUSTER_ID="+c.clusterID)
+		}
+	case member.Role == service.RoleVoter:
 	case index < 0:
 		member.Command = slices.Concat(member.Command, []string{clusterIDFlag, c.clusterID})
 	default:

@@ -37,17 +37,18 @@ func (c *Cluster) Kill(names ...string) error {
 }
 
 // Terminate sends SIGTERM to the members, also to paused ones, and waits until they have exited.
-// It kills a member that does not exit within terminationTimeout, and reports that as an error.
+// It kills a member that does not exit within terminationTimeout after its drain, and reports that as an error.
 func (c *Cluster) Terminate(names ...string) error {
 	err := errors.Join(c.sendSignal(syscall.SIGTERM, names), c.Resume(names...))
-	deadline := time.Now().Add(terminationTimeout)
+	timeout := c.config.DrainTimeout + terminationTimeout
+	deadline := time.Now().Add(timeout)
 	for _, name := range names {
 		select {
 		case <-c.getProcess(name).exited:
 		case <-time.After(time.Until(deadline)):
 		}
 		if c.IsRunning(name) {
-			err = errors.Join(err, fmt.Errorf("%s was killed because it did not exit within %s of SIGTERM", name, terminationTimeout), c.Kill(name))
+			err = errors.Join(err, fmt.Errorf("%s was killed because it did not exit within %s of SIGTERM", name, timeout), c.Kill(name))
 		}
 	}
 	return err

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -42,6 +43,8 @@ type Config struct {
 	VoterCount, FollowerCount, GatewayCount int
 	// ZoneCount, unless 0, spreads the hosts of each role over so many zones in turn.
 	ZoneCount int
+	// DrainTimeout is each member's --drain-timeout.
+	DrainTimeout time.Duration
 	// NamePrefix precedes the name of each member.
 	NamePrefix string
 
@@ -66,7 +69,7 @@ type Config struct {
 	IsSecure bool
 	// CreationFlags are further flags of `quorlog cluster create`.
 	CreationFlags []string
-	// HasReleasedMembers passes the cluster ID in the environment, because earlier releases reject the flag.
+	// HasReleasedMembers passes the cluster ID and DrainTimeout in the environment, because earlier releases reject the flags.
 	HasReleasedMembers bool
 	// WrapCommand, unless nil, returns the command to run instead of member.Command. A wrapper
 	// program must exec the member, so that signals reach it.
@@ -89,6 +92,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("--gateways is %d; use 0 to %d", c.GatewayCount, maxRoleCount)
 	case c.ZoneCount < 0 || c.ZoneCount > maxRoleCount:
 		return fmt.Errorf("--zones is %d; use 0 to %d", c.ZoneCount, maxRoleCount)
+	case c.DrainTimeout < 0:
+		return fmt.Errorf("--drain-timeout is %s; use 0 or more", c.DrainTimeout)
 	case c.Directory == "":
 		return fmt.Errorf("--data-dir is empty; name a directory")
 	}
@@ -166,6 +171,9 @@ func planMembers(config Config, cpus []int) []Member {
 				listRoleFlags(config, member),
 				listSizingFlags(config, role, roleIndex, cpus),
 			)
+			if !config.HasReleasedMembers {
+				member.Command = append(member.Command, "--drain-timeout", config.DrainTimeout.String())
+			}
 			if member.Zone != "" {
 				member.Command = append(member.Command, "--zone", member.Zone)
 			}
