@@ -10,7 +10,7 @@ import (
 )
 
 // The floods claim the highest priority. They share 64 of the 600 members with the other clients, which never retry.
-// Until the first marks, the floods fill their windows, so the first seconds do not count.
+// Until the credit falls, the floods fill their windows, so the first seconds do not count.
 func TestFloodsOfFiveTimesTheCapacityLeaveOtherClientsTheirRate(t *testing.T) {
 	t.Parallel()
 	const flooderCount, floodPerStep, otherPerStep, capacityPerStep = 64, 8, 35, 100
@@ -20,7 +20,7 @@ func TestFloodsOfFiveTimesTheCapacityLeaveOtherClientsTheirRate(t *testing.T) {
 	applyFloods := func(duration time.Duration) {
 		for range duration / time.Millisecond {
 			for index := range flooderCount * floodPerStep {
-				model.submitForSender(&model.members[index%flooderCount], floodSender, maxPriority, nil)
+				model.submitForSender(&model.members[index%flooderCount], floodSender, maxAttemptNumber, nil)
 			}
 			for range otherPerStep {
 				model.submitForSender(&model.members[random.IntN(len(model.members))], SenderID(2+random.IntN(15)), 1, func() { otherRefusedCount++ })
@@ -36,23 +36,31 @@ func TestFloodsOfFiveTimesTheCapacityLeaveOtherClientsTheirRate(t *testing.T) {
 	}
 }
 
-func TestBlockedSenderProgressesBesideAnOverloadOfOthers(t *testing.T) {
-	t.Parallel()
-	const capacityPerStep = 20
-	model := new(leaderModel)
-	applyFlood := func(duration time.Duration) {
-		for range duration / time.Millisecond {
-			for range 10 {
-				model.submitForSender(&model.members[1], floodSender, 1, nil)
+// A third of the capacity is normal load. The floods add the rest of three times the capacity, on a tenth of the members.
+func TestNormalProducersWaitUnder250MillisecondsWhereverTheQueueForms(t *testing.T) {
+	const flooderCount, capacityPerStep = 60, 150
+	for name, model := range map[string]*leaderModel{"sequencer": {}, "replication": {isQueueReplicating: true}, "sockets": {readPerStep: capacityPerStep}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			model.commitLatency, model.roundTrip = 5*time.Millisecond, 2*time.Millisecond
+			model.applyLoad(time.Second, capacityPerStep/3, capacityPerStep)
+			applyFloods := func(duration time.Duration) {
+				for range duration / time.Millisecond {
+					for index := range flooderCount * 7 {
+						model.submitForSender(&model.members[1+index%flooderCount], floodSender, 1, nil)
+					}
+					model.applyLoad(time.Millisecond, capacityPerStep/3, capacityPerStep)
+				}
 			}
-			model.applyLoad(time.Millisecond, 2*capacityPerStep, capacityPerStep)
-		}
-	}
-	applyFlood(8 * time.Second)
-	model.floodSentCount = 0
-	const minSentCount = 4 * minSenderBytes / modelAppendBytes // One window a second.
-	if applyFlood(4 * time.Second); model.floodSentCount < minSentCount || model.floodSentCount > 4*minSentCount {
-		t.Errorf("%d appends of the flood were sent, expected %d to %d", model.floodSentCount, minSentCount, 4*minSentCount)
+			applyFloods(time.Second)
+			onsetWait := model.maxOtherWait
+			model.maxOtherWait, model.answeredCount = 0, 0
+			applyFloods(4 * time.Second)
+			t.Logf("the longest wait is %s in the first second, and then %s", onsetWait, model.maxOtherWait)
+			if onsetWait > 500*time.Millisecond || model.maxOtherWait > 250*time.Millisecond || model.answeredCount < 4000*capacityPerStep*95/100 {
+				t.Errorf("%d appends were answered, expected 95%% of the capacity, and waits of at most 500ms and 250ms", model.answeredCount)
+			}
+		})
 	}
 }
 
@@ -71,63 +79,36 @@ func TestLateAndNoisyVotersAreNoOverload(t *testing.T) {
 	}
 }
 
-func TestHeldAppendsMarkNoReply(t *testing.T) {
-	var marker Marker
-	member := new(testMember)
-	for range 2 * minBacklogLength {
-		marker.ObserveArrival()
-	}
-	for range 1000 {
-		member.advanceTime(time.Millisecond)
-		if marker.ObserveReply(member.now, time.Second, false) || marker.ObserveReply(member.now, time.Millisecond, true) {
-			t.Fatalf("a reply is marked at %s", member.now.Sub(0))
+func TestLateDeferredAppendsLowerNoCredit(t *testing.T) {
+	var grantor Grantor
+	grantor.ObserveArrival(0, 8*minBacklogBytes, minCreditBytes)
+	for now := clock.Instant(0); now.Sub(0) < time.Second; now = now.Add(time.Millisecond) {
+		grantor.ObserveArrival(now, 2*modelAppendBytes, minCreditBytes)
+		grantor.ObserveDeparture(now, modelAppendBytes, time.Second, 0, false)
+		if grantor.ObserveDeparture(now, modelAppendBytes, time.Millisecond, 0, true); grantor.GetCredit(now).ByteCount < maxCreditBytes {
+			t.Fatalf("the credit is %+v at %s", grantor.GetCredit(now), now.Sub(0))
 		}
 	}
 }
 
 // Replication that adapts to a longer round trip raises the commit's duration in small steps.
-func TestGraduallyLaterVotersMarkNoReply(t *testing.T) {
+func TestGraduallyLaterVotersLowerNoCredit(t *testing.T) {
 	t.Parallel()
 	model := new(leaderModel)
-	for ; model.commitLatency < 2*targetDelay; model.commitLatency += 2 * time.Millisecond {
+	for ; model.commitLatency < 200*time.Millisecond; model.commitLatency += 2 * time.Millisecond {
 		model.applyLoad(20*time.Millisecond, 70, 200)
 	}
-	if model.applyLoad(time.Second, 70, 200); model.marker.markedUntil.Load() != 0 {
-		t.Errorf("replies were marked at a commit latency of at most %s", model.commitLatency)
+	if model.applyLoad(time.Second, 70, 200); model.isCongested() || model.maxWait > 300*time.Millisecond {
+		t.Errorf("an append waited %s at a commit latency of at most %s", model.maxWait, model.commitLatency)
 	}
 }
 
-// newOverloadedMember has one append in flight, and a window of no more.
-func newOverloadedMember() *testMember {
-	member := &testMember{now: clock.Instant(time.Second)}
-	member.addAppends(0, 1, modelAppendBytes)
-	member.shedder.lastReplyAt, member.shedder.overloadedUntil, member.window.markedUntil = member.now, clock.Never, clock.Never
-	return member
-}
-
-func TestNoAttemptNumberWaitsLongerThanTheHighestPriority(t *testing.T) {
-	member, queued := newOverloadedMember(), new(testAppend)
-	member.Add(member.now, &queued.entry, queued, Request{ByteCount: modelAppendBytes, AttemptNumber: math.MaxUint32})
-	startTime := member.now
-	for ; queued.entry.IsQueued(); member.advanceTime(scanInterval) {
-		member.shedder.lastReplyAt = member.now
+func TestNoAttemptNumberWaitsLongerThanTheHighest(t *testing.T) {
+	getMaxWait := func(attemptNumber uint32) time.Duration {
+		return (&Request{AttemptNumber: attemptNumber, Deadline: clock.Instant(modelTimeout)}).getMaxWait(0)
 	}
-	if wait := member.now.Sub(startTime); len(member.refused) != 1 || wait != 800*time.Millisecond {
-		t.Errorf("%d appends were refused after %s, expected 1 after 800ms", len(member.refused), wait)
-	}
-}
-
-func TestAppendsForALeaderThatIsBehindLeaveTogether(t *testing.T) {
-	member := newOverloadedMember()
-	member.window.limitBytes, member.window.lastLatency = math.MaxInt, targetDelay
-	for range scanInterval / time.Millisecond {
-		if member.addAppends(0, 1, modelAppendBytes); len(member.sent) != 1 {
-			t.Fatalf("an append was sent alone at %s", member.now.Sub(0))
-		}
-		member.advanceTime(time.Millisecond)
-	}
-	if member.queuedCount > 0 || len(member.refused) > 0 {
-		t.Errorf("%d appends are queued and %d refused after %s, expected 0", member.queuedCount, len(member.refused), scanInterval)
+	if getMaxWait(2) <= getMaxWait(1) || getMaxWait(math.MaxUint32) != getMaxWait(maxAttemptNumber) {
+		t.Errorf("attempts 1, 2 and %d may wait %s, %s and %s", math.MaxUint32, getMaxWait(1), getMaxWait(2), getMaxWait(math.MaxUint32))
 	}
 }
 
@@ -148,7 +129,7 @@ func TestClientThatOnceFilledItsWindowRegainsItsShare(t *testing.T) {
 	applyLoad(1500*time.Millisecond, 0)
 	applyLoad(14*time.Second, capacityPerStep) // The stall excuses its backlog for 12 s.
 	model.floodSentCount, model.maxLatency = 0, 0
-	if applyLoad(4*time.Second, capacityPerStep); model.floodSentCount < 4000*busyPerStep*40/100 || model.maxLatency > 400*time.Millisecond {
-		t.Errorf("%d of the client's %d appends were sent within %s, expected about half within 400ms", model.floodSentCount, 4000*busyPerStep, model.maxLatency)
+	if applyLoad(4*time.Second, capacityPerStep); model.floodSentCount < 4000*capacityPerStep/len(model.members)*40/100 || model.maxLatency > 400*time.Millisecond {
+		t.Errorf("%d of the client's %d appends were sent within %s, expected half of its member's share within 400ms", model.floodSentCount, 4000*busyPerStep, model.maxLatency)
 	}
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 const (
 	modelAppendBytes          = 800
+	modelTimeout              = 5 * time.Second
 	floodSender      SenderID = 1
 )
 
@@ -21,6 +23,7 @@ type modelAppend struct {
 	entry                          Entry[*modelAppend]
 	member                         *modelMember
 	submittedAt, sentAt, arrivedAt clock.Instant
+	inFlightBytes                  int
 	sender                         SenderID
 	// retry, unless nil, is called after a refusal.
 	retry func()
@@ -30,34 +33,32 @@ type modelAppend struct {
 type leaderModel struct {
 	now     clock.Instant
 	members [600]modelMember
-	marker  Marker
+	grantor Grantor
 	// unread holds the appends in the network and in the leader's sockets.
-	unread, queue            []*modelAppend
-	isPaused                 bool
+	unread, queue []*modelAppend
+	isPaused      bool
+	// readPerStep limits the leader's link, unless it is 0.
+	readPerStep int
+	// isQueueReplicating makes the queue part of the commit duration, as when the links between voters are full.
+	isQueueReplicating       bool
 	roundTrip, commitLatency time.Duration
-	// maxLatency counts from the sending, and maxWait from the submission.
-	maxLatency, maxWait                         time.Duration
+	// maxLatency counts from the sending, and maxWait from the submission. maxOtherWait omits floodSender.
+	maxLatency, maxWait, maxOtherWait           time.Duration
 	answeredCount, refusedCount, floodSentCount int
 }
 
 // applyLoad runs in steps of a millisecond.
 func (m *leaderModel) applyLoad(duration time.Duration, submittedPerStep, answeredPerStep int) {
-	const readPerStep = 500
 	random := rand.New(rand.NewPCG(uint64(m.now), 0))
 	for end := m.now.Add(duration); m.now < end; m.now = m.now.Add(time.Millisecond) {
 		for range submittedPerStep {
 			m.submitAppend(&m.members[max(0, random.IntN(len(m.members)+6)-6)], 1, nil)
 		}
-		for i := range m.members {
-			if queue := &m.members[i].queue; m.now >= queue.GetDeadline() {
-				queue.Dispatch(m.now, m.applyDecision)
-			}
-		}
 		if m.isPaused {
 			continue
 		}
-		for count := 0; count < readPerStep && len(m.unread) > 0 && m.now.Sub(m.unread[0].sentAt) >= m.roundTrip; count++ {
-			m.marker.ObserveArrival()
+		for count := 0; count < cmp.Or(m.readPerStep, 1000) && len(m.unread) > 0 && m.now.Sub(m.unread[0].sentAt) >= m.roundTrip; count++ {
+			m.grantor.ObserveArrival(m.now, modelAppendBytes, m.unread[0].inFlightBytes)
 			m.unread[0].arrivedAt = m.now
 			m.queue, m.unread = append(m.queue, m.unread[0]), m.unread[1:]
 		}
@@ -75,27 +76,46 @@ func (m *leaderModel) submitAppend(member *modelMember, attemptNumber uint32, re
 func (m *leaderModel) submitForSender(member *modelMember, sender SenderID, attemptNumber uint32, retry func()) {
 	member.submittedCount++
 	submitted := &modelAppend{member: member, sender: sender, submittedAt: m.now, retry: retry}
-	member.queue.Add(m.now, &submitted.entry, submitted, Request{Sender: sender, ByteCount: modelAppendBytes, AttemptNumber: attemptNumber})
-	member.queue.Dispatch(m.now, m.applyDecision)
+	request := Request{Sender: sender, Client: sender, ByteCount: modelAppendBytes, AttemptNumber: attemptNumber, Deadline: m.now.Add(modelTimeout)}
+	member.queue.Add(m.now, &submitted.entry, submitted, request)
+	m.dispatchAppends(member)
 }
 
-func (m *leaderModel) applyDecision(decided *modelAppend, decision Decision) {
-	if decision == Send {
-		if decided.member.sentCount++; decided.sender == floodSender {
+func (m *leaderModel) dispatchAppends(member *modelMember) {
+	for queue := &member.queue; queue.HasNext(); {
+		decided, decision := queue.TakeNext(m.now)
+		if decision == Refuse {
+			queue.Remove(&decided.entry)
+			if m.refusedCount++; decided.retry != nil {
+				decided.retry()
+			}
+			continue
+		}
+		if member.sentCount++; decided.sender == floodSender {
 			m.floodSentCount++
 		}
-		decided.sentAt, m.unread = m.now, append(m.unread, decided)
-	} else if m.refusedCount++; decided.retry != nil {
-		decided.retry()
+		queue.Window.InFlightBytes += modelAppendBytes
+		decided.sentAt, decided.inFlightBytes, m.unread = m.now, queue.Window.InFlightBytes, append(m.unread, decided)
 	}
 }
 
 func (m *leaderModel) answerAppend(answered *modelAppend) {
-	queue := &answered.member.queue
-	m.marker.ObserveCommitDuration(m.commitLatency)
-	queue.ObserveReply(m.now, &answered.entry, Reply{IsNewlyStored: true, IsMarked: m.marker.ObserveReply(m.now, m.now.Sub(answered.arrivedAt), true)})
+	queue, residence, transit := &answered.member.queue, m.now.Sub(answered.arrivedAt), answered.arrivedAt.Sub(answered.sentAt)
+	if m.grantor.ObserveCommitDuration(m.commitLatency); m.isQueueReplicating {
+		m.grantor.ObserveCommitDuration(residence)
+	}
+	m.grantor.ObserveDeparture(m.now, modelAppendBytes, residence, transit, true)
+	queue.Window.InFlightBytes -= modelAppendBytes
+	queue.Window.SetCredit(m.grantor.GetCredit(m.now))
+	queue.Window.ObserveDelivery(m.now, Delivery{SentAt: answered.sentAt, InFlightBytes: answered.inFlightBytes, Transit: transit})
+	queue.ObserveReply(m.now)
 	queue.Remove(&answered.entry)
-	queue.Dispatch(m.now, m.applyDecision)
+	m.dispatchAppends(answered.member)
 	m.answeredCount++
 	m.maxLatency, m.maxWait = max(m.maxLatency, m.now.Sub(answered.sentAt)), max(m.maxWait, m.now.Sub(answered.submittedAt))
+	if answered.sender != floodSender {
+		m.maxOtherWait = max(m.maxOtherWait, m.now.Sub(answered.submittedAt))
+	}
 }
+
+func (m *leaderModel) isCongested() bool { return m.grantor.GetCredit(m.now).IsCongested }

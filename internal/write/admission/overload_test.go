@@ -8,7 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 )
 
-func TestMembersShareAnOverloadedLeaderInProportion(t *testing.T) {
+func TestMembersShareAnOverloadedLeaderEqually(t *testing.T) {
 	t.Parallel()
 	const capacityPerStep, stepCount = 40, 40_000
 	model := new(leaderModel)
@@ -17,8 +17,8 @@ func TestMembersShareAnOverloadedLeaderInProportion(t *testing.T) {
 		t.Errorf("%d of %d possible copies were answered, within %s", model.answeredCount, capacityPerStep*stepCount, model.maxLatency)
 	}
 	for index, member := range model.members {
-		if percent := 100 * member.sentCount / member.submittedCount; percent < 40 {
-			t.Errorf("member %d had %d%% of its appends admitted, expected about 50%%", index, percent)
+		if percent := 100 * member.sentCount * len(model.members) / model.answeredCount; percent < 80 {
+			t.Errorf("member %d had %d%% of the mean share, expected at least 80%%", index, percent)
 		}
 	}
 }
@@ -55,7 +55,7 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 	model.applyLoad(5*time.Second, 200, 100)
 	model.applyLoad(time.Second, 70, 100)
 	model.refusedCount = 0
-	if model.applyLoad(2*holdDuration, 70, 100); model.refusedCount > 0 || model.members[0].queue.window.isCongested(model.now) {
+	if model.applyLoad(4*time.Second, 70, 100); model.refusedCount > 0 || model.isCongested() {
 		t.Errorf("the overload continues, with %d refusals", model.refusedCount)
 	}
 }
@@ -128,9 +128,9 @@ func TestSlowDiskDoesNotProlongAnOverload(t *testing.T) {
 		model := new(leaderModel)
 		model.applyLoad(3*time.Second, 200, 100)
 		model.commitLatency = commitLatency
-		model.applyLoad(3*holdDuration, 70, 100)
+		model.applyLoad(6*time.Second, 70, 100)
 		model.refusedCount = 0
-		if model.applyLoad(4*time.Second, 70, 100); model.refusedCount > 0 || model.members[0].queue.window.isCongested(model.now) {
+		if model.applyLoad(4*time.Second, 70, 100); model.refusedCount > 0 || model.isCongested() {
 			t.Errorf("the overload continues at a commit latency of %s, with %d refusals", commitLatency, model.refusedCount)
 		}
 	}
@@ -159,7 +159,7 @@ func TestDelayOfAShortQueueDoesNotProlongAnOverload(t *testing.T) {
 			model.applyLoad(time.Millisecond, 0, 100)
 		}
 	}
-	applyLightLoad(4 * holdDuration)
+	applyLightLoad(8 * time.Second)
 	model.refusedCount = 0
 	if applyLightLoad(10 * time.Second); model.refusedCount > 0 {
 		t.Errorf("%d of 10,000 appends were refused", model.refusedCount)
@@ -189,7 +189,7 @@ func TestBacklogOfAPauseDrainsAtTheLeadersRateAndOldestFirst(t *testing.T) {
 		model.applyLoad(pause*submittedPerStep/time.Duration(capacityPerStep-submittedPerStep)+30*time.Millisecond, submittedPerStep, capacityPerStep)
 		worstWait := model.maxWait
 		model.maxWait = 0
-		if model.applyLoad(time.Second, submittedPerStep, capacityPerStep); worstWait > pause+targetDelay || model.maxWait > targetDelay {
+		if model.applyLoad(time.Second, submittedPerStep, capacityPerStep); worstWait > pause+100*time.Millisecond || model.maxWait > 100*time.Millisecond {
 			t.Errorf("at a capacity of %d a step, appends waited %s, and %s after the drain was due", capacityPerStep, worstWait, model.maxWait)
 		}
 	}

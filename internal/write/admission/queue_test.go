@@ -13,9 +13,10 @@ type testAppend struct {
 	entry  Entry[*testAppend]
 	sender SenderID
 	number int
+	Delivery
 }
 
-// testMember is a Queue whose appends the test answers.
+// testMember is a Queue whose appends the test answers. All of their latency is transit.
 type testMember struct {
 	Queue[*testAppend]
 	now           clock.Instant
@@ -24,13 +25,15 @@ type testMember struct {
 }
 
 func (m *testMember) dispatchAppends() {
-	m.Dispatch(m.now, func(decided *testAppend, decision Decision) {
-		if decision == Send {
-			m.sent = append(m.sent, decided)
+	for m.HasNext() {
+		if decided, decision := m.TakeNext(m.now); decision == Send {
+			m.Window.InFlightBytes += decided.entry.byteCount
+			decided.SentAt, decided.InFlightBytes, m.sent = m.now, m.Window.InFlightBytes, append(m.sent, decided)
 		} else {
+			m.Remove(&decided.entry)
 			m.refused = append(m.refused, decided)
 		}
-	})
+	}
 }
 
 // addAppends returns the last one.
@@ -38,7 +41,7 @@ func (m *testMember) addAppends(sender SenderID, count, byteCount int) (added *t
 	for range count {
 		m.addedCount++
 		added = &testAppend{sender: sender, number: m.addedCount}
-		m.Add(m.now, &added.entry, added, Request{Sender: sender, ByteCount: byteCount, AttemptNumber: 1})
+		m.Add(m.now, &added.entry, added, Request{Sender: sender, Client: sender / 2, ByteCount: byteCount, Deadline: m.now.Add(modelTimeout)})
 		m.dispatchAppends()
 	}
 	return added
@@ -47,31 +50,28 @@ func (m *testMember) addAppends(sender SenderID, count, byteCount int) (added *t
 func (m *testMember) answerAppend(sentIndex int) {
 	answered := m.sent[sentIndex]
 	copy(m.sent[1:], m.sent[:sentIndex])
-	m.sent = m.sent[1:]
-	m.ObserveReply(m.now, &answered.entry, Reply{IsNewlyStored: true})
+	m.sent, answered.Transit = m.sent[1:], m.now.Sub(answered.SentAt)
+	m.Window.InFlightBytes -= answered.entry.byteCount
+	m.Window.ObserveDelivery(m.now, answered.Delivery)
+	m.ObserveReply(m.now)
 	m.Remove(&answered.entry)
 	m.dispatchAppends()
 }
 
-func (m *testMember) advanceTime(duration time.Duration) {
-	end := m.now.Add(duration)
-	for m.GetDeadline() <= end {
-		m.now = m.GetDeadline()
-		m.dispatchAppends()
-	}
-	m.now = end
-}
+func (m *testMember) advanceTime(duration time.Duration) { m.now = m.now.Add(duration) }
 
 func TestFloodDelaysAndRefusesOnlyItsSender(t *testing.T) {
 	const flooder, other, answeredPerStep = 1, 2, 100
 	member := new(testMember)
 	for range 2000 {
 		member.addAppends(flooder, 3*answeredPerStep, modelAppendBytes)
-		if member.addAppends(other, 1, modelAppendBytes).entry.IsQueued() || len(member.sent) > defaultSenderWindowBytes/modelAppendBytes+answeredPerStep {
-			t.Fatalf("at %s, another sender's append is queued, or follows %d in flight", member.now.Sub(0), len(member.sent))
-		}
-		for member.advanceTime(time.Millisecond); member.addedCount-len(member.refused)-len(member.sent)-member.queuedCount < int(member.now.Sub(0).Milliseconds())*answeredPerStep; {
+		added := member.addAppends(other, 1, modelAppendBytes)
+		member.advanceTime(time.Millisecond)
+		for range answeredPerStep {
 			member.answerAppend(0)
+		}
+		if added.entry.IsQueued() || len(member.sent) > defaultSenderWindowBytes/modelAppendBytes+answeredPerStep {
+			t.Fatalf("at %s, another sender's append is queued, or follows %d in flight", member.now.Sub(0), len(member.sent))
 		}
 	}
 	if len(member.refused) == 0 || slices.ContainsFunc(member.refused, func(refused *testAppend) bool { return refused.sender == other }) {
@@ -79,7 +79,7 @@ func TestFloodDelaysAndRefusesOnlyItsSender(t *testing.T) {
 	}
 }
 
-// No reply is marked, because the queue is in front of the leader.
+// The leader lowers no credit, because the queue is in front of the leader.
 func TestOverloadedConnectionKeepsItsQueueShort(t *testing.T) {
 	const answeredPerStep = 20
 	member := new(testMember)
@@ -90,45 +90,36 @@ func TestOverloadedConnectionKeepsItsQueueShort(t *testing.T) {
 			member.answerAppend(0)
 		}
 	}
-	if delay := time.Duration(len(member.sent)/answeredPerStep) * time.Millisecond; delay > 600*time.Millisecond || len(member.refused) == 0 {
+	if delay := time.Duration(len(member.sent)/answeredPerStep) * time.Millisecond; delay > 2*targetDelay || len(member.refused) == 0 {
 		t.Errorf("the appends in flight take %s to answer, and %d were refused", delay, len(member.refused))
 	}
 }
 
-func TestHeldAppendsBlockNeitherOthersNorTheirPredecessor(t *testing.T) {
-	const holder, other = 1, 2
-	for _, sender := range []SenderID{holder, other} {
-		member := new(testMember)
-		member.addAppends(holder, 1, 2*congestedBytes)
-		member.advanceTime(2 * targetDelay)
-		if member.addAppends(sender, 1, 1).entry.IsQueued() {
-			t.Fatalf("the first append of sender %d is queued", sender)
-		}
-		if member.answerAppend(1); member.addAppends(sender, 100, 1).entry.IsQueued() {
-			t.Errorf("the appends of sender %d are queued behind one that was overtaken", sender)
-		}
+func TestParkedAppendsBlockNeitherOthersNorTheirPredecessor(t *testing.T) {
+	member := new(testMember)
+	deferred := member.addAppends(1, 1, 2*defaultSenderWindowBytes)
+	member.Window.InFlightBytes = 0
+	predecessor := member.addAppends(1, 1, 1)
+	if !predecessor.entry.IsQueued() || member.addAppends(2, 1, 1).entry.IsQueued() {
+		t.Fatal("expected only the sender with a full window to wait")
+	}
+	member.Park(&deferred.entry)
+	if member.dispatchAppends(); predecessor.entry.IsQueued() {
+		t.Error("an append is queued behind one that is parked")
 	}
 }
 
-func TestResentBacklogsOccupyNoWindowUntilAnAppendIsNew(t *testing.T) {
-	const senderCount, appendBytes = 10, 1 << 10
+func TestSendersOfLargeAndSmallAppendsGetEqualBytes(t *testing.T) {
 	member := new(testMember)
-	for range 1000 {
-		for sender := range SenderID(senderCount) {
-			member.addAppends(1+sender, 1, appendBytes)
+	member.Window.InFlightBytes = maxCreditBytes
+	member.addAppends(1, 10, 100*modelAppendBytes)
+	member.addAppends(2, 1000, modelAppendBytes)
+	var sentBytes [3]int
+	for member.Window.InFlightBytes = 0; member.HasNext(); {
+		sent, _ := member.TakeNext(0)
+		if sentBytes[sent.sender] += sent.entry.byteCount; max(sentBytes[1]-sentBytes[2], sentBytes[2]-sentBytes[1]) > 100*modelAppendBytes {
+			t.Fatalf("the senders have sent %v bytes", sentBytes[1:])
 		}
-	}
-	for _, answered := range member.sent[:minResendCount*senderCount] {
-		member.ObserveReply(member.now, &answered.entry, Reply{IsDuplicate: true, IsMarked: true})
-		member.Remove(&answered.entry)
-	}
-	member.sent = member.sent[minResendCount*senderCount:]
-	if member.dispatchAppends(); member.queuedCount > 0 || member.window.inFlightBytes > 0 {
-		t.Fatalf("%d resends are queued and %d bytes in flight, expected 0", member.queuedCount, member.window.inFlightBytes)
-	}
-	member.answerAppend(0)
-	if member.addAppends(1, 1, appendBytes); member.window.inFlightBytes != appendBytes {
-		t.Errorf("after a new append, %d bytes are in flight, expected %d", member.window.inFlightBytes, appendBytes)
 	}
 }
 
@@ -150,7 +141,7 @@ func TestRandomInputsKeepEachSendersOrderAndLeaveNoState(t *testing.T) {
 			}
 			lastNumbers := map[SenderID]int{}
 			for _, sent := range member.sent {
-				if sent.sender != 0 && sent.number < lastNumbers[sent.sender] {
+				if sent.number < lastNumbers[sent.sender] {
 					t.Fatalf("seed %d: append %d was sent after %d", seed, sent.number, lastNumbers[sent.sender])
 				}
 				lastNumbers[sent.sender] = sent.number
@@ -159,7 +150,7 @@ func TestRandomInputsKeepEachSendersOrderAndLeaveNoState(t *testing.T) {
 		for _, current := range added {
 			member.Remove(&current.entry)
 		}
-		if member.queuedCount != 0 || member.window.inFlightBytes != 0 || member.window.surplusBytes != 0 || len(member.senders.byID)+len(member.blockedSenders) > 0 || member.waiting.last != nil || member.inFlight.last != nil {
+		if member.queuedCount != 0 || member.queuedBytes != 0 || len(member.senders.byID)+len(member.turns) > 0 {
 			t.Fatalf("seed %d: the empty queue is %+v", seed, member.Queue)
 		}
 	}

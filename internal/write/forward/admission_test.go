@@ -6,30 +6,42 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 func TestQueuedAppendIsSentOnceAndInOrderAfterAFailover(t *testing.T) {
 	h := newConnectedHarness(t)
-	h.submitAppends("oldest")
-	h.advanceTime(150 * time.Millisecond)
-	h.submitAppends("probe", "queued")
-	h.requireSends("a", "oldest", "probe")
+	h.setCredit(600)
+	h.submitAppends("first", "second", "queued")
+	h.requireSends("a", "first", "second")
 	h.announceView("b", makeView(2, "b"))
-	for _, resent := range h.requireSends("b", "oldest", "probe") {
+	for _, resent := range h.requireSends("b", "first", "second") {
 		h.answerCopy(resent, "")
 	}
 	h.requireSends("b", "queued")
 }
 
 func TestOnlyAnAppendThatNeverLeftTheQueueIsRefused(t *testing.T) {
-	h := newConnectedHarness(t)
-	h.submitAppends("oldest")
-	h.advanceTime(150 * time.Millisecond)
-	h.submitAppends("probe", "queued")
-	h.Close()
-	h.collectEffects()
-	h.requireResult("probe", problem.OutcomeUnknown)
-	h.requireResult("queued", problem.NoQuorum)
+	for name, end := range map[string]func(*harness){
+		"close":    func(h *harness) { h.Close(h.now) },
+		"deadline": func(h *harness) { h.advanceTime(service.DefaultTimeout) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newConnectedHarness(t)
+			h.setCredit(600)
+			h.submitAppends("resent", "requeued", "unsent")
+			h.credit.ByteCount = 1
+			h.announceView("b", makeView(2, "b"))
+			end(h)
+			h.collectEffects()
+			h.requireResult("requeued", problem.OutcomeUnknown)
+			if code := getCode(h.results["unsent"]); code != problem.NoQuorum && code != problem.Overloaded {
+				t.Errorf("the unsent append has code %q, expected a refusal", code)
+			}
+		})
+	}
 }
 
 func TestOneConnectionLeavesMemoryForAnother(t *testing.T) {
@@ -45,9 +57,9 @@ func TestOneConnectionLeavesMemoryForAnother(t *testing.T) {
 }
 
 func TestClientWindowDelaysOnlyItsClient(t *testing.T) {
-	const windowBytes = 64 << 10
+	const windowBytes = 32 << 10
 	h := newConnectedHarness(t)
-	h.pending.queue = New[string](Config{ClientWindowBytes: windowBytes}, h.now).pending.queue
+	h.queue.SenderWindowBytes = windowBytes
 	for index, requestID := range []string{"first", "second", "other"} {
 		operation := makeAppend(requestID)
 		operation.Append.ConnectionID, operation.Append.Payload = uint32(1+index/2), make([]byte, windowBytes)
@@ -58,43 +70,121 @@ func TestClientWindowDelaysOnlyItsClient(t *testing.T) {
 	h.requireSends("a", "second")
 }
 
-func TestOnlyAMarkedReplyDelaysLaterAppends(t *testing.T) {
-	for _, isMarked := range []bool{false, true} {
+func TestOnlyAnAnswerOrADeferralFreesTheCredit(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.setCredit(1)
+	h.submitAppends("deferred", "next", "last")
+	deferred := h.requireSends("a", "deferred")
+	h.advanceTime(400 * time.Millisecond)
+	h.requireSends("a")
+	h.answerRun(block.Run{Outcome: block.Deferred}, deferred...)
+	h.requirePending("deferred")
+	next := h.requireSends("a", "next")
+	h.answerCopy(deferred[0], "")
+	h.requireResult("deferred", "")
+	h.requireSends("a")
+	h.answerCopy(next[0], "")
+	h.requireSends("a", "last")
+}
+
+func TestLeaderThatStatesNoCreditLimitsNothingWithoutCongestion(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.setCredit(0)
+	h.submitEntry(makeEntry("dependent", 1, 3<<20), time.Second)
+	h.submitEntry(makeEntry("predecessor", 1, 100), time.Second)
+	h.requireSends("a", "dependent", "predecessor")
+}
+
+func TestRunGivesEachAppendItsOffsetsAlthoughOneHasExpired(t *testing.T) {
+	h := newConnectedHarness(t)
+	for index, timeout := range []time.Duration{time.Second, time.Millisecond, time.Second} {
+		entry := makeEntry(strconv.Itoa(index), 1, 100)
+		entry.Append.EventCount = 10 + index
+		h.submitEntry(entry, timeout)
+	}
+	h.advanceTime(time.Millisecond)
+	h.submitAppends("later") // It reuses the memory of the expired attempt.
+	h.answerRun(block.Run{Offset: 100}, h.requireSends("a", "0", "1", "2", "later")[:3]...)
+	h.requirePending("later")
+	if first, last := h.results["0"].Receipt, h.results["2"].Receipt; first.Offset != 100 || first.Count != 10 || last.Offset != 121 || last.Count != 12 {
+		t.Errorf("the receipts are %+v and %+v, expected offsets 100 and 121 with 10 and 12 events", first, last)
+	}
+}
+
+func TestStepFormsOneBlockAndAllocatesNothing(t *testing.T) {
+	h, effects := newConnectedHarness(t), new(Effects[string])
+	entry, reply := makeEntry("x", 1, 500), &block.Reply{Runs: make([]block.Run, 1), Credit: h.credit}
+	allocationCount := testing.AllocsPerRun(100, func() {
+		for entry.Append.ConnectionID = 1; entry.Append.ConnectionID <= 20; entry.Append.ConnectionID++ {
+			h.SubmitAppend(h.now, &entry, h.now.Add(time.Second), "x")
+		}
+		h.FormBlocks(h.now)
+		if h.TakeEffects(effects); len(effects.Blocks) != 1 {
+			t.Fatalf("the step formed %d blocks, expected 1", len(effects.Blocks))
+		}
+		reply.Runs[0] = block.Run{FirstID: effects.Blocks[0].Block.FirstID, Count: 20}
+		effects.Reset()
+		h.ReceiveBlockReply(h.now, "a", reply)
+		if h.TakeEffects(effects); len(effects.Results) != 20 {
+			t.Fatalf("the reply caused %d results, expected 20", len(effects.Results))
+		}
+		effects.Reset()
+	})
+	if allocationCount > 0 {
+		t.Errorf("a step of 20 appends makes %v allocations, expected 0", allocationCount)
+	}
+}
+
+func TestOnlyALoadedMemberWaitsForItsStep(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.fitLatency("a", 9*time.Millisecond)
+	for index := range minSteppedCount {
+		if interval := h.GetStepInterval(); interval != 0 {
+			t.Fatalf("the interval is %s with %d appends, expected 0", interval, index)
+		}
+		h.submitAppends(strconv.Itoa(index))
+	}
+	if interval := h.GetStepInterval().Round(time.Millisecond); interval != 9*time.Millisecond/stepsPerLatency {
+		t.Errorf("the interval is %s at a latency of 9ms", interval)
+	}
+}
+
+func (h *harness) submitWaitingChain(requestIDs ...string) []sentCopy {
+	for sequence, requestID := range requestIDs {
+		entry := makeEntry(requestID, 1, 100)
+		entry.Append.WaitsForCapacity, entry.ChainPosition = true, chain.Position{ChainID: 1, Sequence: uint64(sequence)}
+		h.submitEntry(entry, time.Minute)
+	}
+	return h.requireSends("a", requestIDs...)
+}
+
+func TestChainThatWaitsForCapacityIsResentOnlyAfterAnOverload(t *testing.T) {
+	for _, code := range []problem.Code{problem.Overloaded, problem.StorageFull, problem.PredecessorMissing} {
 		h := newConnectedHarness(t)
-		h.submitAppends("timely")
-		h.answerCopy(h.requireSends("a", "timely")[0], "")
-		h.submitAppends("late")
-		late := h.requireSends("a", "late")[0]
-		h.advanceTime(300 * time.Millisecond)
-		h.ReceiveReply(h.now, "a", Reply{ID: late.Request.ID, Outcome: makeOutcome(""), IsMarked: isMarked})
-		if h.submitAppends("first", "second"); isMarked {
-			h.requireSends("a", "first")
+		sends := h.submitWaitingChain("x", "y")
+		h.answerCopy(sends[0], code)
+		h.answerCopy(sends[1], problem.PredecessorMissing)
+		if h.advanceTime(time.Second); code == problem.Overloaded {
+			h.requireSends("a", "x", "y")
 		} else {
-			h.requireSends("a", "first", "second")
+			h.requireResult("x", code)
+			h.requireResult("y", problem.PredecessorMissing)
 		}
 	}
 }
 
-// An overtaken append leaves its client's window, which the next append of that client shows.
-func TestOnlyAStoredAppendOvertakesEarlierOnes(t *testing.T) {
-	duplicate := makeOutcome("")
-	duplicate.Receipt.Duplicate = true
-	for name, outcome := range map[string]Outcome{"stored": makeOutcome(""), "duplicate": duplicate, "refused": makeOutcome(problem.Overloaded)} {
-		h := newConnectedHarness(t)
-		for _, requestID := range []string{"held", "blocked"} {
-			operation := makeAppend(requestID)
-			operation.Append.ConnectionID, operation.Append.Payload = 1, make([]byte, 2<<20)
-			h.Submit(h.now, operation, h.now.Add(time.Second), requestID)
-		}
-		h.submitAppends("other")
-		h.ReceiveReply(h.now, "a", Reply{ID: h.requireSends("a", "held", "other")[1].Request.ID, Outcome: outcome})
-		if h.collectEffects(); (len(h.sends) > 0) != (name == "stored") {
-			t.Errorf("%d appends were sent after a %s one", len(h.sends), name)
-		}
+func TestAppendThatWaitsForCapacityEndsSoonAfterTheQuorum(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.submitWaitingChain("x")
+	h.advanceTime(2 * quorumWait)
+	h.requirePending("x")
+	for _, voter := range voterNames {
+		h.Disconnect(h.now, voter)
 	}
+	h.advanceTime(quorumWait)
+	h.requireResult("x", problem.OutcomeUnknown)
 }
 
-// The leader holds every append in flight, as it does while their predecessor is missing.
 func TestQueuedAppendExpiresAsNoQuorumOnlyWithoutAServingLeader(t *testing.T) {
 	stalledView := makeView(1, "a")
 	stalledView.IsCommitStalled = true
@@ -118,6 +208,7 @@ func TestQueuedAppendExpiresAsNoQuorumOnlyWithoutAServingLeader(t *testing.T) {
 				operation.Append.ConnectionID, operation.Append.Payload = 1, make([]byte, 1<<20)
 				h.Submit(h.now, operation, h.now.Add(time.Second), operation.Append.RequestID)
 			}
+			h.collectEffects()
 			test.injectFault(h)
 			h.advanceTime(time.Second)
 			h.requireResult("0", problem.OutcomeUnknown)

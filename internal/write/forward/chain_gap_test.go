@@ -11,11 +11,9 @@ import (
 
 // submitChainAppend submits an append that fills the default client window, with its sequence as the request ID.
 func (h *harness) submitChainAppend(sequence, settledCount uint64, timeout time.Duration) {
-	operation := makeAppend(strconv.FormatUint(sequence, 10))
-	operation.Append.Payload, operation.ChainPosition = make([]byte, 2<<20), chain.Position{ChainID: 1, Sequence: sequence, SettledCount: settledCount}
-	delete(h.results, operation.Append.RequestID)
-	h.Submit(h.now, operation, h.now.Add(timeout), operation.Append.RequestID)
-	h.collectEffects()
+	entry := makeEntry(strconv.FormatUint(sequence, 10), 0, 2<<20)
+	entry.ChainPosition = chain.Position{ChainID: 1, Sequence: sequence, SettledCount: settledCount}
+	h.submitEntry(entry, timeout)
 }
 
 // newChainGapHarness has stored append 0, and refused append 1 and its successor without sending them.

@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 const (
@@ -19,11 +21,11 @@ const (
 )
 
 type linkCopy struct {
-	Request
+	sentCopy
 	sentAt clock.Instant
 }
 
-// linkModel has a queue in front of the leader, which therefore marks no reply. Its clients retry until they succeed.
+// linkModel has a queue in front of the leader, which therefore states a full credit. Its clients retry until they succeed.
 type linkModel struct {
 	*harness
 	random *rand.Rand
@@ -34,8 +36,6 @@ type linkModel struct {
 	attemptCounts                   map[string]uint32
 	retries                         map[clock.Instant][]string
 	acknowledgedCount, failureCount int
-	// isMarking makes the leader mark its replies nevertheless.
-	isMarking bool
 }
 
 func newLinkModel(t *testing.T) *linkModel {
@@ -69,15 +69,16 @@ func (m *linkModel) submitAttempt(requestID string) {
 
 func (m *linkModel) answerCopies() {
 	for _, send := range m.sends {
-		m.unread = append(m.unread, linkCopy{send.Request, m.now})
+		m.unread = append(m.unread, linkCopy{send, m.now})
 	}
 	m.sends = nil
 	for count := 0; count < linkAppendsPerStep && len(m.unread) > 0 && m.now.Sub(m.unread[0].sentAt) >= m.latency; count++ {
-		request, outcome := m.unread[0], makeOutcome("")
-		outcome.Receipt.Duplicate = m.stored[request.Append.RequestID]
-		m.stored[request.Append.RequestID], m.unread = true, m.unread[1:]
-		m.ReceiveReply(m.now, "a", Reply{ID: request.ID, Outcome: outcome, IsMarked: m.isMarking})
-		m.collectEffects()
+		sent, run := m.unread[0].sentCopy, block.Run{}
+		if m.stored[sent.entry.Append.RequestID] {
+			run.Outcome = block.Duplicate
+		}
+		m.stored[sent.entry.Append.RequestID], m.unread = true, m.unread[1:]
+		m.answerRun(run, sent)
 	}
 }
 
@@ -120,15 +121,16 @@ func TestAppendsWithAShortTimeoutCauseNoRefusals(t *testing.T) {
 	for index := range 500 {
 		requestID := "short-" + strconv.Itoa(index)
 		m.Submit(m.now, makeAppend(requestID), m.now.Add(time.Millisecond), requestID)
+		m.collectEffects()
 		m.advanceTime(time.Millisecond)
 		m.requireResult(requestID, problem.OutcomeUnknown)
 		delete(m.results, requestID)
-		if m.applyLoad(linkStep, linkAppendsPerStep/2); m.failureCount > 0 || m.IsLeaderCongested(m.now) {
-			t.Fatalf("%d attempts failed after %d short ones; congested: %t", m.failureCount, index+1, m.IsLeaderCongested(m.now))
+		if m.applyLoad(linkStep, linkAppendsPerStep/2); m.failureCount > 0 || !m.queue.Window.IsOpen() {
+			t.Fatalf("%d attempts failed after %d short ones, and the window is %+v", m.failureCount, index+1, m.queue.Window)
 		}
 	}
-	if m.applyLoad(time.Second, 0); len(m.pending.expired) > 0 {
-		t.Errorf("%d expired appends remain after their replies", len(m.pending.expired))
+	if m.applyLoad(time.Second, 0); m.sent.openCount > 0 {
+		t.Errorf("%d blocks remain after their replies", m.sent.openCount)
 	}
 }
 
@@ -136,62 +138,63 @@ func TestToleratedPauseWithShortTimeoutsCausesNoRefusals(t *testing.T) {
 	m := newLinkModel(t)
 	m.applyLoad(time.Second, 2)
 	m.Submit(m.now, makeAppend("short"), m.now.Add(100*time.Millisecond), "short")
+	m.collectEffects()
 	m.latency = time.Hour
 	m.advanceTime(100 * time.Millisecond)
 	delete(m.results, "short")
 	m.applyLoad(1100*time.Millisecond, 2)
 	m.latency = 0
-	if m.applyLoad(time.Second, 2); m.failureCount > 0 || m.IsLeaderCongested(m.now) {
-		t.Errorf("%d attempts failed after the pause; congested: %t", m.failureCount, m.IsLeaderCongested(m.now))
+	if m.applyLoad(time.Second, 2); m.failureCount > 0 || !m.queue.Window.IsOpen() {
+		t.Errorf("%d attempts failed after the pause, and the window is %+v", m.failureCount, m.queue.Window)
 	}
 }
 
 func TestExpiredAppendOccupiesTheWindowUntilItsReplyOrAFailover(t *testing.T) {
-	for _, failsOver := range []bool{false, true} {
-		h := newConnectedHarness(t)
-		h.Submit(h.now, makeAppend("expired"), h.now.Add(50*time.Millisecond), "expired")
-		h.collectEffects()
-		h.advanceTime(150 * time.Millisecond)
-		h.requireResult("expired", problem.OutcomeUnknown)
-		h.submitAppends("probe", "queued")
-		sends := h.requireSends("a", "expired", "probe")
-		if failsOver {
-			h.announceView("b", makeView(2, "b"))
-			h.advanceTime(50 * time.Millisecond)
-			h.requireSends("b", "probe", "queued")
-		} else {
-			h.answerCopy(sends[0], "")
-			h.requireSends("a", "queued")
-		}
+	for name, release := range map[string]func(*harness, sentCopy) (voter string){
+		"reply":    func(h *harness, expired sentCopy) string { h.answerCopy(expired, ""); return "a" },
+		"failover": func(h *harness, _ sentCopy) string { h.announceView("b", makeView(2, "b")); return "b" },
+		"loss":     func(h *harness, _ sentCopy) string { h.advanceTime(lostBlockDelay + AnnouncementInterval); return "a" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newConnectedHarness(t)
+			h.setCredit(1)
+			h.submitEntry(makeEntry("expired", 1, 100), 50*time.Millisecond)
+			h.advanceTime(150 * time.Millisecond)
+			h.requireResult("expired", problem.OutcomeUnknown)
+			h.submitEntry(makeEntry("queued", 2, 100), time.Minute)
+			h.requireSends(release(h, h.requireSends("a", "expired")[0]), "queued")
+		})
 	}
 }
 
-func TestPauseOfTheMemberMakesNoReplyOverdue(t *testing.T) {
-	for _, expiresBeforePause := range []bool{false, true} {
-		m := newLinkModel(t)
-		m.latency = 400 * time.Millisecond
-		m.applyLoad(2*time.Second, 1)
-		m.Submit(m.now, makeAppend("short"), m.now.Add(200*time.Millisecond), "short")
-		m.collectEffects()
-		if m.applyLoad(100*time.Millisecond, 1); expiresBeforePause {
-			m.applyLoad(200*time.Millisecond, 1)
-		}
-		m.now = m.now.Add(3 * time.Second)
-		m.Tick(m.now)
-		m.collectEffects()
-		if m.applyLoad(500*time.Millisecond, 1); m.IsLeaderCongested(m.now) {
-			t.Errorf("with expiresBeforePause %t, the pause counts as a mark", expiresBeforePause)
-		}
-	}
-}
-
-func TestReplyWithinARoundTripOfTheTimeoutIsNotOverdue(t *testing.T) {
+func TestPauseOfTheMemberCausesNoRefusal(t *testing.T) {
 	m := newLinkModel(t)
-	m.latency = linkAttemptTimeout + 200*time.Millisecond
-	for range 100 {
-		if m.applyLoad(100*time.Millisecond, 1); m.IsLeaderCongested(m.now) {
-			t.Fatalf("a latency of %v counts as a mark with a timeout of %v", m.latency, linkAttemptTimeout)
+	m.latency = 400 * time.Millisecond
+	m.applyLoad(2*time.Second, 4)
+	m.now = m.now.Add(time.Second)
+	m.Tick(m.now)
+	if m.applyLoad(3*time.Second, 4); m.failureCount > 0 {
+		t.Errorf("%d attempts failed, expected none", m.failureCount)
+	}
+}
+
+func TestLongerPathWithShortDeadlinesOfOthersCausesNoRefusal(t *testing.T) {
+	m := newLinkModel(t)
+	m.applyLoad(time.Second, 1)
+	m.latency = 1600 * time.Millisecond
+	for index := range 2000 {
+		m.submitEntry(makeEntry("short-"+strconv.Itoa(index), 1, 100), 500*time.Millisecond)
+		for _, prefix := range []string{"first-", "second-"} {
+			entry := makeEntry(prefix+strconv.Itoa(index), 2, 100)
+			entry.Append.AttemptNumber = 1
+			m.submitEntry(entry, 30*time.Second)
 		}
-		clear(m.retries)
+		m.advanceTime(linkStep)
+		m.answerCopies()
+	}
+	for requestID, outcome := range m.results {
+		if outcome.Problem != nil && !strings.HasPrefix(requestID, "short-") {
+			t.Fatalf("%s failed with %v", requestID, outcome.Problem)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 func TestRefusalOfTheOnlyCopyIsFinal(t *testing.T) {
@@ -22,7 +23,7 @@ func TestRefusalOfTheOnlyCopyIsFinal(t *testing.T) {
 }
 
 // sendTwoCopies submits x to leader a, and resends it to leader b.
-func sendTwoCopies(t *testing.T) (h *harness, first, second Send) {
+func sendTwoCopies(t *testing.T) (h *harness, first, second sentCopy) {
 	h = newConnectedHarness(t)
 	h.submitAppends("x")
 	first = h.requireSends("a", "x")[0]
@@ -52,7 +53,7 @@ func TestRefusalIsFinalOnceAllCopiesAreRefused(t *testing.T) {
 func TestRefusalsAfterAnUnknownReplyEndAsUnknown(t *testing.T) {
 	h, first, second := sendTwoCopies(t)
 	h.answerCopy(first, problem.OutcomeUnknown)
-	h.sends = []Send{second}
+	h.sends = []sentCopy{second}
 	copyCount := 0
 	for range service.DefaultTimeout / time.Millisecond {
 		if len(h.sends) > 0 {
@@ -75,9 +76,8 @@ func TestConflictIsFinalDespiteAnUnansweredCopy(t *testing.T) {
 
 func TestResentRepeatIsReportedAsDuplicate(t *testing.T) {
 	h, _, second := sendTwoCopies(t)
-	expected := event.Receipt{Offset: 7, Count: 2, Duplicate: true}
-	h.ReceiveReply(h.now, "b", Reply{ID: second.Request.ID, Outcome: Outcome{Receipt: expected}})
-	h.collectEffects()
+	expected := event.Receipt{Offset: 8, Count: 1, Duplicate: true}
+	h.answerRun(block.Run{Outcome: block.Duplicate, Offset: 8}, second)
 	if h.results["x"].Receipt != expected || h.GetEndOffset() != 9 {
 		t.Errorf("receipt is %+v and end offset %d, expected %+v and 9", h.results["x"].Receipt, h.GetEndOffset(), expected)
 	}
@@ -109,9 +109,8 @@ func TestNoQuorumIsFinalOnceAStallIsAnnounced(t *testing.T) {
 	h.advanceTime(10 * time.Millisecond)
 	h.answerCopy(h.requireSends("a", "x")[0], problem.NoQuorum)
 	h.requireResult("x", problem.NoQuorum)
-	h.submitAppends("unanswered")
-	h.advanceTime(time.Second)
-	h.submitAppends("probe", "y")
+	h.setCredit(1)
+	h.submitAppends("unanswered", "y")
 	h.requireResult("y", problem.NoQuorum)
 }
 
@@ -137,7 +136,7 @@ func TestCloseRefusesOnlyUnsentAppends(t *testing.T) {
 	h.submitAppends("sent")
 	h.Disconnect(h.now, "a")
 	h.submitAppends("held")
-	h.Close()
+	h.Close(h.now)
 	h.submitAppends("late")
 	h.requireResult("sent", problem.OutcomeUnknown)
 	h.requireResult("held", problem.NoQuorum)
@@ -149,14 +148,14 @@ func TestResendTellsTheNewLeaderHowFarItsChainIsSettled(t *testing.T) {
 		for code, isSettled := range map[problem.Code]bool{"": true, problem.RequestIDConflict: skipsConflict, problem.Overloaded: false} {
 			h := newConnectedHarness(t)
 			for sequence, requestID := range []string{"x", "y"} {
-				operation := makeAppend(requestID)
-				operation.ChainPosition = chain.Position{ChainID: 1, Sequence: uint64(sequence), SkipsConflict: skipsConflict}
-				h.Submit(h.now, operation, h.now.Add(time.Minute), requestID)
+				entry := makeEntry(requestID, 0, 100)
+				entry.ChainPosition = chain.Position{ChainID: 1, Sequence: uint64(sequence), SkipsConflict: skipsConflict}
+				h.submitEntry(entry, time.Minute)
 			}
 			h.collectEffects()
 			h.answerCopy(h.requireSends("a", "x", "y")[0], code)
 			h.announceView("b", makeView(2, "b"))
-			if position := h.requireSends("b", "y")[0].Request.ChainPosition; (position.SettledCount == 1) != isSettled {
+			if position := h.requireSends("b", "y")[0].entry.ChainPosition; (position.SettledCount == 1) != isSettled {
 				t.Errorf("after code %q for x, y has position %+v", code, position)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 
 // runRandomSchedule drives a Forwarder over links that lose, delay and reorder messages and
 // duplicate replies, against voters that answer at random. It returns the executed copies.
-func runRandomSchedule(t *testing.T, seed uint64, resultCounts map[problem.Code]int) (executed []Send) {
+func runRandomSchedule(t *testing.T, seed uint64, resultCounts map[problem.Code]int) (executed []sentCopy) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	codes := []problem.Code{"", problem.NotLeader, problem.NoQuorum, problem.OutcomeUnknown, problem.Overloaded, problem.Overloaded}
 	h := newHarness(t, Config{Seed: random.Uint64()})
@@ -29,7 +29,7 @@ func runRandomSchedule(t *testing.T, seed uint64, resultCounts map[problem.Code]
 			h.connectRelay()
 			h.isRelayAnswering = random.IntN(2) == 0
 		case action == 19 && seed%4 == 0:
-			h.relay.latency.Observe(time.Millisecond) // Without a sample, no append is hedged.
+			h.relay.latency.Observe(time.Millisecond) // Without a sample, no append is overdue at the relay.
 			h.advanceTime(relayPingDelay)
 		case action < 3:
 			appendCount++

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 // testRelay is also the Voter of the harness's sends to the relay.
@@ -96,8 +96,7 @@ func TestReplacedRelayIsDrainedWithoutResends(t *testing.T) {
 	h.SetRelay("other")
 	h.submitAppends("y")
 	h.requireSends("a", "y")
-	h.answerAsRelay(relayed.Request, Outcome{})
-	if !h.TakeEffects().ClosesRelay {
+	if h.answerCopy(relayed, ""); !h.isRelayClosed {
 		t.Error("ClosesRelay is false after the last reply")
 	}
 }
@@ -112,10 +111,9 @@ func TestRelayAnswersOnlyItsOwnCopies(t *testing.T) {
 	h.Submit(h.now, bulk, h.now.Add(time.Second), "bulk")
 	h.collectEffects()
 	for _, send := range append(sends, h.requireSends("a", "", "bulk")...) {
-		forged := Outcome{Receipt: event.Receipt{Offset: 99}, Commit: event.LogPosition{Index: 9, EndOffset: 99}}
-		h.answerAsRelay(send.Request, forged)
+		send.Voter = testRelay
+		h.answerRun(block.Run{Offset: 99}, send)
 	}
-	h.collectEffects()
 	h.requirePending("confirmation")
 	h.requirePending("bulk")
 	if endOffset := h.GetEndOffset(); endOffset != 0 {

@@ -85,7 +85,7 @@ func TestCutLinkUsesAnIntermediaryUntilItHeals(t *testing.T) {
 	if !indirect.Request.IsIndirect || !slices.Equal(h.redials, []string{"a"}) || h.GetLeadership() != makeView(1, "a").Leadership {
 		t.Fatalf("request %+v, redials %v, leadership %+v; expected an indirect route and a redial of a", indirect.Request, h.redials, h.GetLeadership())
 	}
-	h.SubmitForPeer(h.now, makeAppend("peer"), h.now.Add(time.Second), "peer")
+	h.SubmitForPeer(h.now, Operation{Kind: KindConfirmCommit}, h.now.Add(time.Second), "peer")
 	h.answerCopy(indirect, problem.NotLeader)
 	h.requireResult("peer", problem.NotLeader)
 	h.requireSends("c", "x")

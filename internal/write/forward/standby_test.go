@@ -24,17 +24,6 @@ func TestStandbyRelayTakesOnlyFrequentAppends(t *testing.T) {
 	}
 }
 
-func TestRelayPacesBeforeLeaderIsBusy(t *testing.T) {
-	h := newConnectedHarness(t)
-	h.SubmitForGateway(h.now, "other", Request{Operation: makeAppend("x"), Timeout: time.Second}, "x")
-	h.collectEffects()
-	h.advanceTime(10 * time.Millisecond)
-	h.answerCopy(h.requireSends("a", "x")[0], "")
-	if during, after := h.GetFlushInterval(h.now), h.GetFlushInterval(h.now.Add(relayingDuration)); during == 0 || after != 0 {
-		t.Errorf("the flush interval is %v while relaying and %v afterwards, expected a positive one and 0", during, after)
-	}
-}
-
 func TestStandbyRelayNeedsManyGateways(t *testing.T) {
 	for _, layout := range []struct{ gatewayCount, hostCount, expectedUserCount int }{{200, 20, 180}, {200, 100, 200 - maxRelayCount}, {200, 200, 200 - maxRelayCount}, {maxRelayCount, 2, 0}} {
 		userCount, gateways := 0, makeGateways(layout.gatewayCount, layout.hostCount)

@@ -36,7 +36,7 @@ func TestSentAppendWithoutACallerIsNotResentAndStaysUnknown(t *testing.T) {
 	h.requireResult("gone", problem.OutcomeUnknown)
 }
 
-func TestAppendsThatWouldExpireAreRefusedOnlyWhileTheLeaderMarks(t *testing.T) {
+func TestAppendsThatWouldExpireAreRefusedOnlyDuringCongestion(t *testing.T) {
 	m := newLinkModel(t)
 	m.latency = 300 * time.Millisecond
 	m.applyLoad(2*time.Second, 1)
@@ -56,37 +56,28 @@ func TestAppendsThatWouldExpireAreRefusedOnlyWhileTheLeaderMarks(t *testing.T) {
 		return refusedCount
 	}
 	refusedBefore := countRefusals(100)
-	m.isMarking = true
+	m.credit.IsCongested = true
 	m.applyLoad(linkStep, 1)
 	refusedDuring := countRefusals(100)
-	m.isMarking = false
-	countRefusals(200)
+	m.credit.IsCongested = false
+	m.applyLoad(linkStep, 1)
 	if refusedAfter := countRefusals(100); refusedBefore != 0 || refusedDuring != 100 || refusedAfter != 0 || m.failureCount > 0 {
-		t.Errorf("%d, %d and %d of 100 were refused before, during and after the marks, and %d other attempts failed; expected 0, 100, 0 and 0",
+		t.Errorf("%d, %d and %d of 100 were refused before, during and after the congestion, and %d other attempts failed; expected 0, 100, 0 and 0",
 			refusedBefore, refusedDuring, refusedAfter, m.failureCount)
 	}
 }
 
-func TestMarkedUnknownOutcomeCountsAsAMark(t *testing.T) {
+func TestRefusalStatesHalfOfItsWait(t *testing.T) {
 	h := newConnectedHarness(t)
-	h.submitAppends("expired")
-	h.ReceiveReply(h.now, "a", Reply{ID: h.requireSends("a", "expired")[0].Request.ID, Outcome: makeOutcome(problem.OutcomeUnknown), IsMarked: true})
-	if !h.IsLeaderCongested(h.now) {
-		t.Error("the member does not limit its bytes in flight")
+	h.setCredit(1)
+	for index := range 20 {
+		h.submitAppends(strconv.Itoa(index))
 	}
-}
-
-func TestRefusalStatesTheTimeThatTheWaitingAppendsNeed(t *testing.T) {
-	m := newLinkModel(t)
-	m.isMarking = true
-	m.applyLoad(3*time.Second, 2*linkAppendsPerStep)
-	var stated time.Duration
-	for stepCount := 0; stated == 0 && stepCount < 100; stepCount++ {
-		m.applyLoad(linkStep, 2*linkAppendsPerStep)
-		stated = m.getCongestionError().RetryDelay
+	for index := 0; len(h.sends) > 0; index++ {
+		h.advanceTime(150 * time.Millisecond)
+		h.answerCopy(h.requireSends("a", strconv.Itoa(index))[0], "")
 	}
-	expected := min(time.Duration(m.pending.queue.GetQueuedCount())*linkStep/linkAppendsPerStep, 2*time.Second)
-	if stated <= expected/2 || stated > 2*expected {
-		t.Errorf("the retry delay is %s, expected about %s", stated, expected)
+	if h.requireResult("19", problem.Overloaded); h.results["19"].Problem.RetryDelay != 300*time.Millisecond {
+		t.Errorf("the retry delay is %s after a wait of 600ms, expected 300ms", h.results["19"].Problem.RetryDelay)
 	}
 }

@@ -7,9 +7,8 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
-	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 // fitLatency has destination acknowledge 100 appends, after the given latencies in turn.
@@ -35,22 +34,12 @@ func (h *harness) measureTimeUntil(condition func() bool) time.Duration {
 	return h.now.Sub(start)
 }
 
-// newHedgedHarness returns a harness in which x has a copy at the relay and a hedge.
-func newHedgedHarness(t *testing.T) (h *harness, relayed, hedge Send) {
-	h = newRelayedHarness(t)
-	h.fitLatency(testRelay, time.Millisecond)
-	h.submitAppends("x")
-	relayed = h.requireSends(testRelay, "x")[0]
-	h.measureTimeUntil(func() bool { return len(h.sends) > 0 })
-	return h, relayed, h.requireSends("a", "x")[0]
-}
-
 func TestTimeoutsAreLongerOnAJitteryNetwork(t *testing.T) {
 	hasSent := func(h *harness) func() bool { return func() bool { return len(h.sends) > 1 } }
 	for name, measureTimeout := range map[string]func(jitter time.Duration) time.Duration{
-		"hedge": func(jitter time.Duration) time.Duration {
+		"bypass for an overdue append": func(jitter time.Duration) time.Duration {
 			h := newRelayedHarness(t)
-			h.fitLatency(testRelay, time.Millisecond, time.Millisecond+jitter)
+			h.fitLatency(testRelay, time.Millisecond, time.Millisecond+2*jitter)
 			h.submitAppends("x")
 			return h.measureTimeUntil(hasSent(h))
 		},
@@ -76,50 +65,29 @@ func TestTimeoutsAreLongerOnAJitteryNetwork(t *testing.T) {
 	}
 }
 
-func TestHedgeThatStoresTheAppendCausesABypass(t *testing.T) {
-	h, _, hedge := newHedgedHarness(t)
-	h.answerCopy(hedge, "")
-	h.requireResult("x", "")
-	h.submitAppends("y")
-	h.requireSends("a", "y")
-}
-
-func TestHedgeDoesNotMakeAFirstAppendADuplicate(t *testing.T) {
-	h, relayed, hedge := newHedgedHarness(t)
-	h.ReceiveReply(h.now, "a", Reply{ID: hedge.Request.ID, Outcome: Outcome{Receipt: event.Receipt{Offset: 7, Count: 1, Duplicate: true}}})
-	h.answerCopy(relayed, "")
-	h.advanceTime(time.Second)
-	if h.requireResult("x", ""); h.results["x"].Receipt.Duplicate || !h.IsRelayUsable() {
-		t.Errorf("the receipt is %+v and IsRelayUsable is %t, expected no duplicate and no bypass", h.results["x"].Receipt, h.IsRelayUsable())
-	}
-}
-
-func TestHedgedAppendIsRefusedOnlyIfEveryCopyIs(t *testing.T) {
-	for hedgeCode, isFinal := range map[problem.Code]bool{problem.Overloaded: true, problem.OutcomeUnknown: false} {
-		h, relayed, hedge := newHedgedHarness(t)
-		h.answerCopy(hedge, hedgeCode)
-		h.requirePending("x")
-		h.answerCopy(relayed, problem.Overloaded)
-		if h.answerCopy(h.requireSends("a", "x")[0], problem.Overloaded); isFinal {
-			h.requireResult("x", problem.Overloaded)
-		} else {
-			h.requirePending("x")
+func TestRelayIsBypassedOnlyIfTheLeaderDoesNotExplainItsDelay(t *testing.T) {
+	for _, isLeaderSlow := range []bool{false, true} {
+		h := newRelayedHarness(t)
+		h.fitLatency(testRelay, time.Millisecond)
+		for index := range 100 {
+			h.submitAppends(fmt.Sprint(index))
+			if h.advanceTime(20 * time.Millisecond); isLeaderSlow {
+				h.credit.Latency += 20 * time.Millisecond
+			}
+		}
+		if bypassCount := h.GetRelayStatistics().BypassCount; (bypassCount == 0) != isLeaderSlow || isLeaderSlow && len(h.pings) > 12 {
+			t.Errorf("with isLeaderSlow %t, there were %d bypasses and %d pings", isLeaderSlow, bypassCount, len(h.pings))
 		}
 	}
 }
 
-func TestSlowCommitsCauseFewHedgesAndNoBypass(t *testing.T) {
+func TestDeferredAppendIsNotOverdueAtTheRelay(t *testing.T) {
 	h := newRelayedHarness(t)
 	h.fitLatency(testRelay, time.Millisecond)
-	for index := range 100 {
-		h.submitAppends(fmt.Sprint(index))
-		h.advanceTime(20 * time.Millisecond)
-	}
-	hedges := slices.DeleteFunc(h.sends, func(send Send) bool { return send.Voter == testRelay })
-	h.advanceTime(100 * time.Millisecond)
-	if h.answerCopy(hedges[0], ""); len(hedges) > 12 || !h.IsRelayUsable() {
-		t.Errorf("%d hedges were sent and IsRelayUsable is %t, expected at most 12 and true", len(hedges), h.IsRelayUsable())
-	}
+	h.submitAppends("x")
+	h.answerRun(block.Run{Outcome: block.Deferred}, h.requireSends(testRelay, "x")...)
+	h.advanceTime(time.Second)
+	h.requireSends("a")
 }
 
 func TestUnusableRelayIsReplacedForAWhile(t *testing.T) {
