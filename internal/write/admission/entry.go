@@ -38,9 +38,9 @@ func (r *Request) getMaxWait(now clock.Instant) time.Duration {
 	case r.WaitsUntilDeadline:
 		return timeout
 	case r.AttemptNumber == 0:
-		return attemptWait
+		return unnumberedWait
 	default:
-		return min(timeout/timeoutDivisor, maxFirstWait) + time.Duration(min(r.AttemptNumber, maxAttemptNumber)-1)*attemptWait
+		return min(max(timeout/timeoutDivisor, minFirstWait), maxFirstWait) + time.Duration(min(r.AttemptNumber, maxAttemptNumber)-1)*attemptWait
 	}
 }
 
