@@ -9,45 +9,59 @@ import (
 	"github.com/quorlog/quorlog/internal/write/block"
 )
 
-// Grantor decides the credit that the leader states. It is the same for all members, so it limits only
-// those that send the most. The zero value limits none. It is safe for concurrent use.
+// Grantor decides the credit that the leader states. It is the same for each client of every member, so it
+// limits only the clients that send the most. The zero value limits none. It is safe for concurrent use.
 //
-// It works in rounds. Each scales the credit so that the backlog takes targetDelay longer than the commits explain.
+// A client that had F bytes in flight at an append that took the residence R gets the same rate with F*T/R at the
+// target residence T. The credit is the highest such value. Each sample is consistent in itself, so the control has no lag.
 type Grantor struct {
 	backlogBytes atomic.Int64
 	// limitBytes is 0 for maxCreditBytes.
 	limitBytes  atomic.Int64
 	isCongested atomic.Bool
 	// These are a time.Duration. baseCommitDuration is the part of commitDuration that is no queue of batches.
-	commitDuration, baseCommitDuration, latency atomic.Int64
-	// These are a clock.Instant: of the last stored append, and of the arrival that ended the last idle period.
-	storedAt, busySince atomic.Int64
+	commitDuration, previousCommitDuration, baseCommitDuration, latency atomic.Int64
+	// These are a clock.Instant: of the last stored append, the last late one, the end of the last idle period and of the last stall.
+	storedAt, lateAt, busySince, resumedAt atomic.Int64
+	// excusedUntil is leaderDrainFactor times as far ahead as the residence that stalls explain.
+	excusedUntil atomic.Int64
 
-	// These describe the current round. maxEarliness is clock.Never minus its lowest residence.
-	departedBytes, maxMemberBytes, maxEarliness, maxSilence atomic.Int64
-	// The round ends when both are reached. The goroutine that sets roundEnd to clock.Never owns history.
-	roundEnd, roundBytes atomic.Int64
-	history              grantHistory
+	// throughput is in bytes a second.
+	throughput, departedBytes, maxSampleBytes atomic.Int64
+	// The goroutine that sets intervalEnd to clock.Never owns the fields below it.
+	intervalEnd atomic.Int64
+	// bestSample holds the samples, negated.
+	bestSample clock.RecentMinimum
+	trial      throughputTrial
 }
 
-// grantHistory is what a round needs of the earlier ones.
-type grantHistory struct {
-	roundStart clock.Instant
-	// residence is the last round's lowest, and backlogBytes that at its end.
-	residence    time.Duration
-	backlogBytes int64
-	// drainRoundCount is positive while the backlog is that of a stall, which is no overload.
-	drainRoundCount int
-	// bestThroughput is in bytes a second, and 0 without congestion. slowRoundCount counts the last rounds that missed it.
-	bestThroughput float64
-	slowRoundCount int
+// throughputTrial measures whether a lower credit costs throughput, in periods of at least one residence.
+type throughputTrial struct {
+	periodStart clock.Instant
+	// bestThroughput is in bytes a second. slowPeriodCount counts the last periods that missed it.
+	bestThroughput  float64
+	slowPeriodCount int
+}
+
+// Departure describes appends of one block that the leader has answered or deferred.
+type Departure struct {
+	// ClientBytes is the block's InFlightBytes.
+	ByteCount, ClientBytes int
+	// Transit lasts from the block's sending to its arrival, and Residence from then on.
+	Transit, Residence time.Duration
+	// Only stored appends measure the queue, because the others can overtake it.
+	IsNewlyStored bool
 }
 
 // ObserveCommitDuration records the longest time from proposal to commit among the batches that have just committed.
 // A slower disk or voter raises it in a step, and a queue of batches gradually.
 func (g *Grantor) ObserveCommitDuration(duration time.Duration) {
 	previous := time.Duration(g.commitDuration.Swap(int64(duration)))
-	if isStep(previous, duration) || int64(duration) < g.baseCommitDuration.Load() || g.backlogBytes.Load() < minBacklogBytes {
+	g.previousCommitDuration.Store(int64(previous))
+	if g.isCongested.Load() {
+		previous *= 2 // The credit itself allows more than the base.
+	}
+	if isStep(previous, duration) || g.backlogBytes.Load() < minBacklogBytes || int64(duration) < g.baseCommitDuration.Load() {
 		g.baseCommitDuration.Store(int64(duration))
 	}
 }
@@ -56,27 +70,35 @@ func isStep(previous, current time.Duration) bool {
 	return current >= 2*previous && current-previous >= 2*targetDelay
 }
 
-// ObserveArrival records a block that costs byteCount. memberBytes is its InFlightBytes.
-func (g *Grantor) ObserveArrival(now clock.Instant, byteCount, memberBytes int) {
+// ObserveArrival records a block that costs byteCount.
+func (g *Grantor) ObserveArrival(now clock.Instant, byteCount int) {
 	if g.backlogBytes.Add(int64(byteCount)) == int64(byteCount) {
 		g.busySince.Store(int64(now))
 	}
-	raiseTo(&g.maxMemberBytes, int64(memberBytes))
 }
 
-// ObserveDeparture records appends that were answered or deferred residence after their arrival, which followed their
-// sending by transit. Only stored appends measure the queue, because the others can overtake it.
-func (g *Grantor) ObserveDeparture(now clock.Instant, byteCount int, residence, transit time.Duration, isNewlyStored bool) {
-	backlogBytes, departedBytes := g.backlogBytes.Add(-int64(byteCount))+int64(byteCount), g.departedBytes.Add(int64(byteCount))
-	if !isNewlyStored {
+// ObserveDeparture must cover each byte of ObserveArrival once.
+func (g *Grantor) ObserveDeparture(now clock.Instant, departure Departure) {
+	backlogBytes := g.backlogBytes.Add(-int64(departure.ByteCount)) + int64(departure.ByteCount)
+	if g.departedBytes.Add(int64(departure.ByteCount)); !departure.IsNewlyStored {
 		return
 	}
-	raiseTo(&g.maxSilence, int64(now)-g.storedAt.Swap(int64(now)))
-	g.latency.Add((int64(residence+transit) - g.latency.Load()) / latencySmoothing)
-	raiseTo(&g.maxEarliness, int64(clock.Never)-int64(residence))
-	if end := g.roundEnd.Load(); int64(now) >= end && departedBytes >= g.roundBytes.Load() && g.roundEnd.CompareAndSwap(end, int64(clock.Never)) {
-		g.finishRound(now, backlogBytes, residence)
-		g.roundEnd.Store(int64(now.Add(targetDelay)))
+	latency := departure.Transit + departure.Residence
+	g.latency.Add((int64(latency) - g.latency.Load()) / latencySmoothing)
+	g.observeSilence(now, min(now.Sub(clock.Instant(g.storedAt.Swap(int64(now)))), latency))
+
+	target, hasBacklog := g.getTargetResidence(now), backlogBytes >= minBacklogBytes
+	if hasBacklog && departure.Residence > target {
+		g.lateAt.Store(int64(now))
+	}
+	// The first appends of a burst are timely, however long it is. They must not raise the credit again.
+	fittingBytes := float64(g.throughput.Load()) * target.Seconds()
+	factor := min(float64(target)/float64(departure.Residence+1), max(fittingBytes/float64(backlogBytes), 1))
+	factor = min(max(factor, minBacklogBytes/float64(backlogBytes)), maxCreditGrowth)
+	raiseTo(&g.maxSampleBytes, int64(factor*float64(departure.ClientBytes)))
+	if end := g.intervalEnd.Load(); int64(now) >= end && g.intervalEnd.CompareAndSwap(end, int64(clock.Never)) {
+		g.finishInterval(now, departure.Residence, target, hasBacklog)
+		g.intervalEnd.Store(int64(now.Add(creditInterval)))
 	}
 }
 
@@ -86,56 +108,60 @@ func raiseTo(maximum *atomic.Int64, value int64) {
 	}
 }
 
-func (g *Grantor) finishRound(now clock.Instant, backlogBytes int64, lastResidence time.Duration) {
-	h, wasCongested := &g.history, g.isCongested.Load()
-	residence := min(time.Duration(int64(clock.Never)-g.maxEarliness.Swap(0)), lastResidence)
-	throughput := float64(g.departedBytes.Swap(0)) / max(now.Sub(h.roundStart), targetDelay).Seconds()
-	memberBytes, limitBytes := g.maxMemberBytes.Swap(0), cmp.Or(g.limitBytes.Load(), maxCreditBytes)
-	hasStalled := time.Duration(g.maxSilence.Swap(0)) >= minStallDuration+2*h.residence
-	h.observeBacklog(backlogBytes, hasStalled && !wasCongested)
-	h.roundStart, h.residence = now, residence
-	g.adjustBaseCommitDuration(throughput, wasCongested)
-
-	// An append waits for at most two commits.
-	excused := min(2*g.commitDuration.Load(), max(2*g.baseCommitDuration.Load(), int64(minExcusedResidence)))
-	target := time.Duration(excused) + targetDelay
-	factor := min(max(throughput*target.Seconds()/float64(backlogBytes), minCreditFactor), maxCreditFactor)
-	switch {
-	case backlogBytes < minBacklogBytes || h.drainRoundCount > 0 || residence <= target && !wasCongested:
-		factor = maxCreditFactor
-	case factor < 1 && memberBytes > 0:
-		limitBytes = min(limitBytes, memberBytes)
+// observeSilence lets the backlog of a stall at normal load drain in the leader, oldest first. Equal credits would starve the busiest members meanwhile.
+func (g *Grantor) observeSilence(now clock.Instant, silence time.Duration) {
+	if silence >= minStallDuration+2*time.Duration(g.previousCommitDuration.Load()) && !g.isCongested.Load() {
+		g.excusedUntil.Store(int64(now.Add(leaderDrainFactor * min(g.getExcusedResidence(now)+silence*5/4, maxExcusedResidence))))
+		g.resumedAt.Store(int64(now))
 	}
-	limitBytes = min(max(int64(float64(limitBytes)*factor), minCreditBytes), maxCreditBytes)
+}
+
+func (g *Grantor) getExcusedResidence(now clock.Instant) time.Duration {
+	return max(clock.Instant(g.excusedUntil.Load()).Sub(now), 0) / leaderDrainFactor
+}
+
+// getTargetResidence allows for the append's own commit, and half of the one in progress.
+func (g *Grantor) getTargetResidence(now clock.Instant) time.Duration {
+	commit := min(g.commitDuration.Load(), max(g.baseCommitDuration.Load(), int64(minBaseCommitDuration)))
+	return max(time.Duration(commit)*3/2, g.getExcusedResidence(now)) + targetDelay
+}
+
+func (g *Grantor) finishInterval(now clock.Instant, residence, target time.Duration, hasBacklog bool) {
+	// A client above a new credit sends nothing for a while, so part of the queue has only the samples of smaller ones.
+	bestBytes := -int64(g.bestSample.ObserveSample(now, -time.Duration(g.maxSampleBytes.Swap(0)), max(residence/2, 2*creditInterval)))
+	limitBytes := min(max(bestBytes, 1), maxCreditBytes)
+	if lateAt := g.lateAt.Load(); lateAt == 0 || now.Sub(clock.Instant(lateAt)) >= creditHoldDuration+target/2 {
+		limitBytes = 0
+	}
+	isCongested := limitBytes > 0 && residence > target/2
 	g.limitBytes.Store(limitBytes)
-	g.isCongested.Store(factor < 1 || memberBytes*maxCreditFactor >= limitBytes)
-	// The effect of the new credit shows only once the present backlog has departed.
-	g.roundBytes.Store(g.backlogBytes.Load())
-}
-
-// observeBacklog excuses the backlog of a stall while it arrives, and then while it shrinks. All members then wait alike.
-func (h *grantHistory) observeBacklog(backlogBytes int64, hasStalled bool) {
-	switch {
-	case hasStalled:
-		h.drainRoundCount = stallRoundCount
-	case h.drainRoundCount > 1 || h.drainRoundCount == 1 && float64(backlogBytes) > drainShare*float64(h.backlogBytes):
-		h.drainRoundCount--
+	g.isCongested.Store(isCongested)
+	if !hasBacklog && now.Sub(clock.Instant(g.resumedAt.Load())) >= minStallDuration {
+		g.excusedUntil.Store(0)
 	}
-	h.backlogBytes = backlogBytes
+	if period := now.Sub(g.trial.periodStart); period >= max(residence, 2*targetDelay) {
+		g.throughput.Store(int64(float64(g.departedBytes.Swap(0)) / period.Seconds()))
+		g.adjustBaseCommitDuration(float64(g.throughput.Load()), isCongested)
+		g.trial.periodStart = now
+	}
 }
 
-// adjustBaseCommitDuration corrects it by experiment during congestion. It falls for as long as that costs no throughput.
+// adjustBaseCommitDuration corrects it by trial during congestion. It falls while commits take longer, for as long as that costs no throughput.
 func (g *Grantor) adjustBaseCommitDuration(throughput float64, isCongested bool) {
-	h := &g.history
-	if h.bestThroughput = max(h.bestThroughput, throughput); !isCongested {
-		h.bestThroughput, h.slowRoundCount = 0, 0
-		return
-	}
-	if throughput >= lostThroughputShare*h.bestThroughput {
-		h.slowRoundCount = 0
-		g.baseCommitDuration.Store(int64(drainShare * float64(g.baseCommitDuration.Load())))
-	} else if h.slowRoundCount++; h.slowRoundCount == 2 {
-		h.bestThroughput, h.slowRoundCount = throughput, 0
+	trial := &g.trial
+	trial.bestThroughput = max(trial.bestThroughput, throughput)
+	switch {
+	case !isCongested:
+		trial.bestThroughput, trial.slowPeriodCount = throughput, 0
+	case throughput >= keptThroughputShare*trial.bestThroughput:
+		trial.slowPeriodCount = 0
+		if base := g.baseCommitDuration.Load(); g.commitDuration.Load() > base*5/4 {
+			g.baseCommitDuration.Store(base * 3 / 4)
+		}
+	case trial.slowPeriodCount == 0:
+		trial.slowPeriodCount++
+	default:
+		trial.bestThroughput, trial.slowPeriodCount = throughput, 0
 		g.baseCommitDuration.Store(g.commitDuration.Load())
 	}
 }
@@ -144,7 +170,8 @@ func (g *Grantor) adjustBaseCommitDuration(throughput float64, isCongested bool)
 func (g *Grantor) GetCredit(now clock.Instant) block.Credit {
 	credit := block.Credit{ByteCount: int(cmp.Or(g.limitBytes.Load(), maxCreditBytes)), Latency: time.Duration(g.latency.Load())}
 	if g.backlogBytes.Load() > 0 {
-		credit.Latency, credit.IsCongested = max(credit.Latency, now.Sub(clock.Instant(max(g.storedAt.Load(), g.busySince.Load())))), g.isCongested.Load()
+		silence := now.Sub(clock.Instant(max(g.storedAt.Load(), g.busySince.Load())))
+		credit.Latency, credit.IsCongested = max(credit.Latency, silence), g.isCongested.Load()
 	}
 	return credit
 }

@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	modelAppendBytes          = 800
-	modelTimeout              = 5 * time.Second
-	floodSender      SenderID = 1
+	modelAppendBytes              = 800
+	modelConnectionCount          = 15
+	modelStep                     = 5 * time.Millisecond
+	modelTimeout                  = 5 * time.Second
+	floodSender          SenderID = 1
 )
 
 type modelMember struct {
@@ -23,16 +25,16 @@ type modelAppend struct {
 	entry                          Entry[*modelAppend]
 	member                         *modelMember
 	submittedAt, sentAt, arrivedAt clock.Instant
-	inFlightBytes                  int
+	inFlightBytes, usedCredit      int
 	sender                         SenderID
 	// retry, unless nil, is called after a refusal.
 	retry func()
 }
 
-// leaderModel is one queue that 600 members share. The first member has seven times the mean load.
+// leaderModel is one queue that 120 members share. The first member has seven times the mean number of connections.
 type leaderModel struct {
 	now     clock.Instant
-	members [600]modelMember
+	members [120]modelMember
 	grantor Grantor
 	// unread holds the appends in the network and in the leader's sockets.
 	unread, queue []*modelAppend
@@ -47,18 +49,19 @@ type leaderModel struct {
 	answeredCount, refusedCount, floodSentCount int
 }
 
-// applyLoad runs in steps of a millisecond.
+// applyLoad runs in steps of modelStep.
 func (m *leaderModel) applyLoad(duration time.Duration, submittedPerStep, answeredPerStep int) {
 	random := rand.New(rand.NewPCG(uint64(m.now), 0))
-	for end := m.now.Add(duration); m.now < end; m.now = m.now.Add(time.Millisecond) {
+	for end := m.now.Add(duration); m.now < end; m.now = m.now.Add(modelStep) {
 		for range submittedPerStep {
-			m.submitAppend(&m.members[max(0, random.IntN(len(m.members)+6)-6)], 1, nil)
+			connection := random.IntN((len(m.members) + 6) * modelConnectionCount)
+			m.submitForSender(&m.members[max(0, connection/modelConnectionCount-6)], SenderID(2+connection), 1, nil)
 		}
 		if m.isPaused {
 			continue
 		}
 		for count := 0; count < cmp.Or(m.readPerStep, 1000) && len(m.unread) > 0 && m.now.Sub(m.unread[0].sentAt) >= m.roundTrip; count++ {
-			m.grantor.ObserveArrival(m.now, modelAppendBytes, m.unread[0].inFlightBytes)
+			m.grantor.ObserveArrival(m.now, modelAppendBytes)
 			m.unread[0].arrivedAt = m.now
 			m.queue, m.unread = append(m.queue, m.unread[0]), m.unread[1:]
 		}
@@ -95,16 +98,21 @@ func (m *leaderModel) dispatchAppends(member *modelMember) {
 			m.floodSentCount++
 		}
 		queue.Window.InFlightBytes += modelAppendBytes
+		decided.usedCredit = queue.GetUsedCredit(&decided.entry)
 		decided.sentAt, decided.inFlightBytes, m.unread = m.now, queue.Window.InFlightBytes, append(m.unread, decided)
 	}
 }
 
 func (m *leaderModel) answerAppend(answered *modelAppend) {
 	queue, residence, transit := &answered.member.queue, m.now.Sub(answered.arrivedAt), answered.arrivedAt.Sub(answered.sentAt)
-	if m.grantor.ObserveCommitDuration(m.commitLatency); m.isQueueReplicating {
+	if m.isQueueReplicating {
 		m.grantor.ObserveCommitDuration(residence)
+	} else {
+		m.grantor.ObserveCommitDuration(m.commitLatency)
 	}
-	m.grantor.ObserveDeparture(m.now, modelAppendBytes, residence, transit, true)
+	m.grantor.ObserveDeparture(m.now, Departure{
+		ByteCount: modelAppendBytes, ClientBytes: answered.usedCredit, Transit: transit, Residence: residence, IsNewlyStored: true,
+	})
 	queue.Window.InFlightBytes -= modelAppendBytes
 	queue.Window.SetCredit(m.grantor.GetCredit(m.now))
 	queue.Window.ObserveDelivery(m.now, Delivery{SentAt: answered.sentAt, InFlightBytes: answered.inFlightBytes, Transit: transit})

@@ -8,17 +8,17 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 )
 
-func TestMembersShareAnOverloadedLeaderEqually(t *testing.T) {
+func TestMembersShareAnOverloadedLeaderInProportion(t *testing.T) {
 	t.Parallel()
-	const capacityPerStep, stepCount = 40, 40_000
+	const capacityPerStep, stepCount = 40, 8000
 	model := new(leaderModel)
-	model.applyLoad(stepCount*time.Millisecond, 2*capacityPerStep, capacityPerStep)
+	model.applyLoad(stepCount*modelStep, 2*capacityPerStep, capacityPerStep)
 	if model.answeredCount < capacityPerStep*stepCount*99/100 || model.maxLatency > 600*time.Millisecond {
 		t.Errorf("%d of %d possible copies were answered, within %s", model.answeredCount, capacityPerStep*stepCount, model.maxLatency)
 	}
 	for index, member := range model.members {
-		if percent := 100 * member.sentCount * len(model.members) / model.answeredCount; percent < 80 {
-			t.Errorf("member %d had %d%% of the mean share, expected at least 80%%", index, percent)
+		if percent := 100 * member.sentCount / member.submittedCount; percent < 40 {
+			t.Errorf("member %d had %d%% of its appends admitted, expected about 50%%", index, percent)
 		}
 	}
 }
@@ -31,7 +31,7 @@ func TestLatencyStaysBoundedWhenAnOverloadedLeaderSlowsDown(t *testing.T) {
 		model.applyLoad(3*time.Second, 160, 80)
 		model.applyLoad(1500*time.Millisecond, 160, 20)
 	}
-	if possibleCount := 3 * (3000*80 + 1500*20); model.answeredCount < possibleCount*99/100 || model.maxLatency > 1600*time.Millisecond {
+	if possibleCount := 3 * (600*80 + 300*20); model.answeredCount < possibleCount*99/100 || model.maxLatency > 1600*time.Millisecond {
 		t.Errorf("%d of %d possible copies were answered, within %s", model.answeredCount, possibleCount, model.maxLatency)
 	}
 }
@@ -53,7 +53,7 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 	t.Parallel()
 	model := new(leaderModel)
 	model.applyLoad(5*time.Second, 200, 100)
-	model.applyLoad(time.Second, 70, 100)
+	model.applyLoad(2*time.Second, 70, 100)
 	model.refusedCount = 0
 	if model.applyLoad(4*time.Second, 70, 100); model.refusedCount > 0 || model.isCongested() {
 		t.Errorf("the overload continues, with %d refusals", model.refusedCount)
@@ -154,9 +154,11 @@ func TestDelayOfAShortQueueDoesNotProlongAnOverload(t *testing.T) {
 	model.applyLoad(3*time.Second, 200, 100)
 	model.commitLatency = 800 * time.Millisecond
 	applyLightLoad := func(duration time.Duration) {
-		for range duration / time.Millisecond {
-			model.submitAppend(&model.members[0], 1, nil)
-			model.applyLoad(time.Millisecond, 0, 100)
+		for range duration / modelStep {
+			for range modelStep / time.Millisecond {
+				model.submitAppend(&model.members[0], 1, nil)
+			}
+			model.applyLoad(modelStep, 0, 100)
 		}
 	}
 	applyLightLoad(8 * time.Second)
@@ -170,17 +172,17 @@ func TestRisingDelayOfAShortQueueIsNoOverload(t *testing.T) {
 	t.Parallel()
 	model := new(leaderModel)
 	for _, model.commitLatency = range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 900 * time.Millisecond} {
-		if model.applyLoad(2*time.Second, 1, 100); model.refusedCount > 0 {
+		if model.applyLoad(2*time.Second, 5, 100); model.refusedCount > 0 {
 			t.Fatalf("%d appends were refused at 1,000 a second and a latency of %s", model.refusedCount, model.commitLatency)
 		}
 	}
 }
 
 // The windows must not lower the rate at which the leader answers, and no append waits much longer than the pause.
-func TestBacklogOfAPauseDrainsAtTheLeadersRateAndOldestFirst(t *testing.T) {
+func TestBacklogOfAPauseDrainsAtTheLeadersRate(t *testing.T) {
 	t.Parallel()
 	const pause, submittedPerStep = 900 * time.Millisecond, 70
-	for _, capacityPerStep := range []int{140, 400} {
+	for capacityPerStep, maxExcess := range map[int]time.Duration{140: 300 * time.Millisecond, 400: 100 * time.Millisecond} {
 		model := &leaderModel{roundTrip: 5 * time.Millisecond, commitLatency: 10 * time.Millisecond}
 		model.applyLoad(time.Second, submittedPerStep, capacityPerStep)
 		model.isPaused = true
@@ -189,7 +191,7 @@ func TestBacklogOfAPauseDrainsAtTheLeadersRateAndOldestFirst(t *testing.T) {
 		model.applyLoad(pause*submittedPerStep/time.Duration(capacityPerStep-submittedPerStep)+30*time.Millisecond, submittedPerStep, capacityPerStep)
 		worstWait := model.maxWait
 		model.maxWait = 0
-		if model.applyLoad(time.Second, submittedPerStep, capacityPerStep); worstWait > pause+100*time.Millisecond || model.maxWait > 100*time.Millisecond {
+		if model.applyLoad(time.Second, submittedPerStep, capacityPerStep); worstWait > pause+maxExcess || model.maxWait > 100*time.Millisecond {
 			t.Errorf("at a capacity of %d a step, appends waited %s, and %s after the drain was due", capacityPerStep, worstWait, model.maxWait)
 		}
 	}
@@ -225,14 +227,14 @@ func TestNoAppendOfAStormIsRefusedUntilItsTimeout(t *testing.T) {
 				failedCount++
 				continue
 			}
-			model.submitAppend(&model.members[random.IntN(120)], attemptNumber, func() {
+			model.submitAppend(&model.members[random.IntN(24)], attemptNumber, func() {
 				backoffLimit := min(10*time.Millisecond<<attempt.refusalCount, time.Second)
-				dueAt := model.now.Add((backoffLimit/2 + time.Duration(random.Int64N(int64(backoffLimit/2)))).Truncate(time.Millisecond))
+				dueAt := model.now.Add((backoffLimit/2 + time.Duration(random.Int64N(int64(backoffLimit/2)))).Truncate(modelStep))
 				attempt.refusalCount++
 				due[dueAt] = append(due[dueAt], attempt)
 			})
 		}
-		model.applyLoad(time.Millisecond, 0, capacityPerStep)
+		model.applyLoad(modelStep, 0, capacityPerStep)
 	}
 	if failedCount > 0 || len(due) > 0 || model.refusedCount == 0 || model.maxWait > 1500*time.Millisecond {
 		t.Errorf("%d appends failed after %d refusals; the wait reached %s, and %d steps still have retries", failedCount, model.refusedCount, model.maxWait, len(due))

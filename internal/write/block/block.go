@@ -43,7 +43,7 @@ type Block struct {
 	SendTime clock.Instant
 	// IsIndirect asks a voter to pass the appends on to the leader.
 	IsIndirect bool
-	// InFlightBytes is the credit that the sender uses, this block included, or 0.
+	// InFlightBytes is the most credit that one of the block's clients uses, or 0.
 	InFlightBytes int
 	// Entries has a total GetCost of at most MaxBytes, or only one element.
 	Entries []Entry

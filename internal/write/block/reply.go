@@ -39,8 +39,8 @@ type Run struct {
 
 // Credit is the leader's flow control. Each statement replaces the previous one.
 type Credit struct {
-	// ByteCount bounds the GetCost of a member's own appends that are sent, unanswered and not deferred. A member below
-	// the bound may send one more append of any size. Appends that it passes on use their origin's credit. 0 states nothing.
+	// ByteCount bounds the GetCost of one client's appends that are sent, unanswered and not deferred. A member whose clients are below
+	// the bound on average may send one more append of any size. Appends that it passes on use their origin's credit. 0 states nothing.
 	ByteCount int
 	// Latency is how long an append now takes from its send time to its reply. An append with less time left is not worth sending.
 	Latency time.Duration

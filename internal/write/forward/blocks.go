@@ -18,8 +18,7 @@ func (f *Forwarder[Token]) hasDestination() bool { return f.route.exists() || f.
 
 // IsStepFull reports whether FormBlocks should not wait for GetStepInterval, because a larger block would save nothing.
 func (f *Forwarder[Token]) IsStepFull() bool {
-	_, queuedBytes := f.queue.GetQueuedSize()
-	return min(queuedBytes, f.queue.Window.GetFreeBytes())+f.peers.unsentBytes >= fullStepBytes
+	return max(f.queue.GetSendableBytes(), 0)+f.peers.unsentBytes >= fullStepBytes
 }
 
 // FormBlocks sends the appends of other members, and as many of this member's own as the window allows.
@@ -63,8 +62,9 @@ func (f *Forwarder[Token]) addTransmission(now clock.Instant, current *sentBlock
 	a.entry.Append.Timeout = a.getCopyTimeout(now).Truncate(time.Millisecond)
 
 	sent := transmission[Token]{attemptReference: attemptReference[Token]{a, a.id}, number: a.copyCount, eventCount: int32(a.entry.Append.EventCount)}
+	usedCredit := f.peers.maxInFlightBytes
 	if !a.isForPeer {
-		sent.windowBytes = int32(cost)
+		sent.windowBytes, usedCredit = int32(cost), f.queue.GetUsedCredit(&a.queueEntry)
 		window.InFlightBytes += cost
 	}
 	if isRelayed {
@@ -75,7 +75,7 @@ func (f *Forwarder[Token]) addTransmission(now clock.Instant, current *sentBlock
 
 	entries, formed := append(f.effects.entries, a.entry), &f.effects.Blocks[len(f.effects.Blocks)-1].Block
 	f.effects.entries, formed.Entries = entries, entries[len(entries)-len(current.transmissions):]
-	formed.InFlightBytes = max(window.InFlightBytes, f.peers.maxInFlightBytes)
+	formed.InFlightBytes = max(formed.InFlightBytes, usedCredit)
 	return current
 }
 

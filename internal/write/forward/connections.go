@@ -93,8 +93,8 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 // needsRoute reports whether an attempt waits for the route, and not for the relay.
 func (f *Forwarder[Token]) needsRoute() bool {
 	count := len(f.pending.byDueTime) - f.pending.relayedCount
-	if queuedCount, _ := f.queue.GetQueuedSize(); f.pending.relayedCount > 0 {
-		count -= queuedCount
+	if f.pending.relayedCount > 0 {
+		count -= f.queue.GetQueuedCount()
 	}
 	return count > 0
 }

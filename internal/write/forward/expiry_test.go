@@ -125,7 +125,7 @@ func TestAppendsWithAShortTimeoutCauseNoRefusals(t *testing.T) {
 		m.advanceTime(time.Millisecond)
 		m.requireResult(requestID, problem.OutcomeUnknown)
 		delete(m.results, requestID)
-		if m.applyLoad(linkStep, linkAppendsPerStep/2); m.failureCount > 0 || !m.queue.Window.IsOpen() {
+		if m.applyLoad(linkStep, linkAppendsPerStep/2); m.failureCount > 0 || m.queue.Window.GetFreeBytes() <= 0 {
 			t.Fatalf("%d attempts failed after %d short ones, and the window is %+v", m.failureCount, index+1, m.queue.Window)
 		}
 	}
@@ -144,7 +144,7 @@ func TestToleratedPauseWithShortTimeoutsCausesNoRefusals(t *testing.T) {
 	delete(m.results, "short")
 	m.applyLoad(1100*time.Millisecond, 2)
 	m.latency = 0
-	if m.applyLoad(time.Second, 2); m.failureCount > 0 || !m.queue.Window.IsOpen() {
+	if m.applyLoad(time.Second, 2); m.failureCount > 0 || m.queue.Window.GetFreeBytes() <= 0 {
 		t.Errorf("%d attempts failed after the pause, and the window is %+v", m.failureCount, m.queue.Window)
 	}
 }

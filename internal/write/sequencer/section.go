@@ -24,7 +24,7 @@ func (r *BlockReader) ReadBlock(now clock.Instant, received *block.Block, sender
 	for i := range received.Entries {
 		entry, request, id := &received.Entries[i], &requests[i], received.FirstID+block.ID(i)
 		if i == 0 || !received.Entries[i-1].Origin.Precedes(entry.Origin) {
-			current = &section{sender: sender, grantor: &r.Grantor, arrivedAt: now, transitTime: received.GetTransitTime(now)}
+			current = &section{sender: sender, grantor: &r.Grantor, arrivedAt: now, transitTime: received.GetTransitTime(now), clientBytes: received.InFlightBytes}
 			if entry.Origin.Gateway != "" {
 				current.authenticator, current.originDistance = r.FindAuthenticator(entry.Origin.Gateway), entry.Origin.ID-id
 			}
@@ -36,7 +36,7 @@ func (r *BlockReader) ReadBlock(now clock.Instant, received *block.Block, sender
 		}
 		totalCost += request.Cost
 	}
-	r.Grantor.ObserveArrival(now, totalCost, received.InFlightBytes)
+	r.Grantor.ObserveArrival(now, totalCost)
 	return requests
 }
 
@@ -46,6 +46,7 @@ type section struct {
 	grantor     *admission.Grantor
 	arrivedAt   clock.Instant
 	transitTime time.Duration
+	clientBytes int
 	// authenticator is nil unless the appends took a relay. originDistance then converts their IDs to the gateway's.
 	authenticator  *block.Authenticator
 	originDistance block.ID
@@ -74,7 +75,9 @@ func (s *section) ReceiveReplies(now clock.Instant, replies Replies, buffers *De
 	}
 	// The delay of an append that was deferred says nothing about the queue.
 	if cost > 0 {
-		s.grantor.ObserveDeparture(now, cost, reply.Residence, s.transitTime, hasStored)
+		s.grantor.ObserveDeparture(now, admission.Departure{
+			ByteCount: cost, ClientBytes: s.clientBytes, Transit: s.transitTime, Residence: reply.Residence, IsNewlyStored: hasStored,
+		})
 	}
 	reply.Credit = s.grantor.GetCredit(now)
 	s.sender.QueueReply(reply)
