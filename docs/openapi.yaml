@@ -644,6 +644,7 @@ components:
         warnings: {type: array, items: {type: string}}
         assignments: {type: array, items: {$ref: "#/components/schemas/VoterAssignment"}}
         zone: {type: string}
+        cross_zone_sent_bytes: {type: integer, format: int64}
         draining: {type: boolean}
         settings: {type: array, items: {$ref: "#/components/schemas/Setting"}}
         learners: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}

@@ -98,6 +98,9 @@ func printBenchResult(output io.Writer, result loadgen.Result) error {
 		{"follower lag", fmt.Sprintf("p99 %v", result.FollowerLagP99)},
 		{"leader changes", fmt.Sprint(result.LeaderChangeCount)},
 	}
+	if byteCount := result.CrossZoneBytesPerAppend; byteCount != nil {
+		rows = append(rows, []string{"between zones", fmt.Sprintf("%.0f bytes for each append", *byteCount)})
+	}
 	if counts := result.Clients; counts != nil {
 		rows = append(rows, []string{"Go clients", fmt.Sprintf("%d appends over %v, %d hedges (%.2f%%), %d moves, %d retries", result.SlowAppendCount, loadgen.SlowAppendLatency,
 			counts.HedgeCount, 100*float64(counts.HedgeCount)/float64(max(1, result.AcknowledgedCount)), counts.MoveCount, counts.RetryCount)})

@@ -50,7 +50,7 @@ func newVoterListCommand() *cobra.Command {
 			slots[slot] = slotReport{Slot: slot, VoterAssignment: assignment, State: "unreachable"}
 			for _, voter := range report.Voters {
 				if voter.Status != nil && voter.Name == assignment.Name && voter.Address == assignment.Address {
-					slots[slot].State = string(voter.State)
+					slots[slot].State, slots[slot].Zone = string(voter.State), cmp.Or(voter.Status.Zone, assignment.Zone)
 				}
 			}
 			directoryID := ""
@@ -58,7 +58,7 @@ func newVoterListCommand() *cobra.Command {
 				directoryID = assignment.DirectoryID.String()
 			}
 			rows = append(rows, []string{
-				fmt.Sprint(slot), assignment.Name, assignment.Address, assignment.Zone, fmt.Sprint(assignment.Generation), directoryID, slots[slot].State,
+				fmt.Sprint(slot), assignment.Name, assignment.Address, slots[slot].Zone, fmt.Sprint(assignment.Generation), directoryID, slots[slot].State,
 			})
 		}
 		if *isJSON {
@@ -149,7 +149,7 @@ interrupted, run it again: the copy continues where it stopped.`,
 	flags := command.Flags()
 	flags.StringVar(&a.request.Address, "address", "", "advertised `ADDRESS` of the process (default the slot's)")
 	flags.StringVar(&a.request.Name, "name", "", "`NAME` of the process, to rename the voter")
-	flags.StringVar(&a.request.Zone, "zone", "", "`ZONE` to record for the voter (default the slot's)")
+	flags.StringVar(&a.request.Zone, "zone", "", "`ZONE` to record for a voter that runs without --zone (default the slot's)")
 	command.RunE = a.connection.bindVoterClient(a.run)
 	return command
 }

@@ -33,3 +33,10 @@ func (r Registry) RegisterConnectionLimit(descriptors *budget.Budget) {
 		Name: "quorlog_connections_over_limit_total", Help: "Connections that arrived at quorlog_client_connection_limit. Those of clients were closed.",
 	}, func() float64 { return float64(descriptors.CountRefusals()) })
 }
+
+// RegisterCrossZoneBytes exports the traffic of a member that has a zone.
+func (r Registry) RegisterCrossZoneBytes(countBytes func() uint64) {
+	promauto.With(r.registry).NewCounterFunc(prometheus.CounterOpts{
+		Name: "quorlog_cross_zone_sent_bytes_total", Help: "Bytes that this member has sent over TCP to members of other zones.",
+	}, func() float64 { return float64(countBytes()) })
+}

@@ -34,6 +34,8 @@ type Status struct {
 	State State  `json:"state"`
 	// Zone is the member's --zone.
 	Zone string `json:"zone,omitempty"`
+	// CrossZoneSentBytes counts what this process has sent over TCP to members of other zones.
+	CrossZoneSentBytes uint64 `json:"cross_zone_sent_bytes,omitempty"`
 	// Version is that of the member's binary.
 	Version string `json:"version"`
 	// UptimeMilliseconds is the member's monotonic clock when it took this status.

@@ -3,9 +3,11 @@ package gossip
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/backoff"
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -30,7 +32,7 @@ func (s *Service) watchMember(ctx context.Context, endpoint service.Endpoint) {
 			wasConnected = false
 			s.updateNode(func(now clock.Instant) { s.node.ReportRefusal(now, endpoint) })
 		}
-		if !notify.Sleep(ctx, delay) {
+		if !notify.Sleep(ctx, backoff.AddJitter(delay, rand.Float64())) {
 			return
 		}
 	}

@@ -2,10 +2,12 @@
 // stop being ready, because HTTP and Kafka clients cannot avoid them otherwise.
 //
 // The leader times a probe that each gateway echoes. A slow leader delays all echoes alike, and so
-// accuses nobody. The package does no I/O, starts no goroutine and reads no clock.
+// accuses nobody. A gateway's peers are those of its zone, because a steady distance is no fault.
+// The package does no I/O, starts no goroutine and reads no clock.
 package slowgateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,13 +39,15 @@ const (
 // Probe is the leader's message to a gateway, which returns SentAt at once.
 type Probe struct {
 	SentAt clock.Instant
-	// RoundTrip is the gateway's latest, and PeerRoundTrip the median of all gateways. Both are 0 before the first echo.
+	// RoundTrip is the gateway's latest, and PeerRoundTrip the median of its zone. Both are 0 before the first echo.
 	RoundTrip, PeerRoundTrip time.Duration
 	IsSlow                   bool
 }
 
 // Gateway is a Detector's record of one connection.
 type Gateway struct {
+	// Zone may be empty. The driver sets it whenever it learns it.
+	Zone string
 	// probedAt is the time of the unanswered probe, or clock.Never.
 	probedAt, nextProbeAt clock.Instant
 	roundTrip             time.Duration
@@ -58,14 +62,19 @@ type Gateway struct {
 // Detector holds the gateways that are connected to one voter. The zero value has none. It is not
 // safe for concurrent use.
 //
-// Invariant: a Probe has IsSlow only while at most half of the gateways have an unexpired verdict.
+// Invariant: a Probe has IsSlow only while at most half of the gateways of its zone have an unexpired verdict.
 type Detector struct {
 	gateways []*Gateway
-	// median and verdictCount are computed again at summaryEnd.
-	median       time.Duration
-	verdictCount int
-	summaryEnd   clock.Instant
-	overloadEnd  clock.Instant
+	// zones is computed again at summaryEnd.
+	zones       map[string]*zoneSummary
+	summaryEnd  clock.Instant
+	overloadEnd clock.Instant
+}
+
+// zoneSummary describes the gateways of one zone.
+type zoneSummary struct {
+	median                     time.Duration
+	gatewayCount, verdictCount int
 }
 
 // AddGateway returns the record of a new connection.
@@ -78,12 +87,13 @@ func (d *Detector) AddGateway() *Gateway {
 // RemoveGateway ignores a record that it does not hold.
 func (d *Detector) RemoveGateway(removed *Gateway) {
 	d.gateways = slices.DeleteFunc(d.gateways, func(g *Gateway) bool { return g == removed })
+	d.summaryEnd = 0
 }
 
 // ForgetSamples is called when the voter begins to lead.
 func (d *Detector) ForgetSamples() {
 	for _, g := range d.gateways {
-		*g = Gateway{probedAt: clock.Never}
+		*g = Gateway{Zone: g.Zone, probedAt: clock.Never}
 	}
 	d.summaryEnd = 0
 }
@@ -97,15 +107,15 @@ func (d *Detector) TakeProbe(now clock.Instant, g *Gateway, isAnnouncing bool) (
 	if g.probedAt != clock.Never || now < g.nextProbeAt || g.score == 0 && !isAnnouncing {
 		return Probe{}, false
 	}
-	d.refreshSummary(now)
+	zone := d.summarizeZone(now, g.Zone)
 	g.probedAt = now
-	probe = Probe{SentAt: now, RoundTrip: g.roundTrip, PeerRoundTrip: d.median}
-	verdictCount := d.verdictCount
+	probe = Probe{SentAt: now, RoundTrip: g.roundTrip, PeerRoundTrip: zone.median}
+	verdictCount := zone.verdictCount
 	if now >= g.verdictEnd {
 		verdictCount++
 	}
-	if probe.IsSlow = g.isSlow && 2*verdictCount <= len(d.gateways); probe.IsSlow {
-		d.verdictCount, g.verdictEnd = verdictCount, now.Add(g.roundTrip+VerdictDuration)
+	if probe.IsSlow = g.isSlow && 2*verdictCount <= zone.gatewayCount; probe.IsSlow {
+		zone.verdictCount, g.verdictEnd = verdictCount, now.Add(g.roundTrip+VerdictDuration)
 	}
 	return probe, true
 }
@@ -116,10 +126,10 @@ func (d *Detector) ObserveEcho(now clock.Instant, g *Gateway, sentAt clock.Insta
 		return
 	}
 	g.probedAt, g.roundTrip = clock.Never, now.Sub(sentAt)
-	d.refreshSummary(now)
+	zone := d.summarizeZone(now, g.Zone)
 	switch {
 	case now < d.overloadEnd:
-	case g.roundTrip > max(d.median+minExcess, slowFactor*d.median):
+	case g.roundTrip > max(zone.median+minExcess, slowFactor*zone.median):
 		if g.score == 0 {
 			g.suspectedAt = sentAt
 		}
@@ -134,22 +144,32 @@ func (d *Detector) ObserveEcho(now clock.Instant, g *Gateway, sentAt clock.Insta
 	}
 }
 
-// refreshSummary counts an unanswered probe with its age. Of two middle values it takes the lower.
-func (d *Detector) refreshSummary(now clock.Instant) {
-	if now < d.summaryEnd {
-		return
+// summarizeZone takes the zone of one of d.gateways.
+func (d *Detector) summarizeZone(now clock.Instant, zone string) *zoneSummary {
+	if now >= d.summaryEnd || d.zones[zone] == nil {
+		d.refreshSummaries(now)
 	}
-	d.median, d.verdictCount, d.summaryEnd = 0, 0, now.Add(medianLifetime)
-	roundTrips := make([]time.Duration, 0, len(d.gateways))
+	return cmp.Or(d.zones[zone], &zoneSummary{})
+}
+
+// refreshSummaries counts an unanswered probe with its age. Of two middle values it takes the lower.
+func (d *Detector) refreshSummaries(now clock.Instant) {
+	d.zones, d.summaryEnd = map[string]*zoneSummary{}, now.Add(medianLifetime)
+	roundTripsByZone := map[string][]time.Duration{}
 	for _, g := range d.gateways {
-		if roundTrip := max(g.roundTrip, now.Sub(min(g.probedAt, now))); roundTrip > 0 {
-			roundTrips = append(roundTrips, roundTrip)
+		if d.zones[g.Zone] == nil {
+			d.zones[g.Zone] = &zoneSummary{}
 		}
-		if now < g.verdictEnd {
-			d.verdictCount++
+		zone := d.zones[g.Zone]
+		if roundTrip := max(g.roundTrip, now.Sub(min(g.probedAt, now))); roundTrip > 0 {
+			roundTripsByZone[g.Zone] = append(roundTripsByZone[g.Zone], roundTrip)
+		}
+		if zone.gatewayCount++; now < g.verdictEnd {
+			zone.verdictCount++
 		}
 	}
-	if slices.Sort(roundTrips); len(roundTrips) > 0 {
-		d.median = roundTrips[(len(roundTrips)-1)/2]
+	for zone, roundTrips := range roundTripsByZone {
+		slices.Sort(roundTrips)
+		d.zones[zone].median = roundTrips[(len(roundTrips)-1)/2]
 	}
 }

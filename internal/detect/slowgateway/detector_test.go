@@ -156,3 +156,20 @@ func TestHealthyGatewayIsProbedWithEverySecondAnnouncement(t *testing.T) {
 		t.Errorf("%d probes were sent in 10 s, expected %d", m.probeCount, 600*5)
 	}
 }
+
+func TestGatewayIsComparedWithItsOwnZone(t *testing.T) {
+	const distance = 140 * time.Millisecond
+	m := newModel(1, 9)
+	for _, member := range m.members[:3] {
+		member.Zone = "distant"
+	}
+	if m.runFor(30*time.Second, delayFirst(3, distance)); m.maxSlowCount != 0 {
+		t.Fatalf("%d gateways of a distant zone were slow, expected 0", m.maxSlowCount)
+	}
+	m.runFor(15*time.Second, func(index int) time.Duration {
+		return delayFirst(3, distance)(index) + delayFirst(1, 4*distance)(index)
+	})
+	if m.countSlow() != 1 || m.members[0].verdict.GetEvidence(m.now) == "" {
+		t.Fatalf("%d gateways are slow, expected only the one that is later than its zone", m.countSlow())
+	}
+}

@@ -91,7 +91,7 @@ func (p *Policy) compareVoters(slow, alternative raft.VoterID) Comparison {
 		// Loss that both share delays and silences the busier voter more, because it waits for more retransmissions.
 	case hasMorePauses && !isOwnLeadership:
 		comparison.Cause = service.SlowPauses
-	case own.delay > other.getDelayLimit():
+	case own.delay > other.getDelayLimit() && p.preferences[alternative] >= p.preferences[slow]:
 		comparison.Cause = service.SlowDelay
 	case own.lossRatio >= max(minLossRatio, lossFactor*other.lossRatio):
 		comparison.Cause = service.SlowPacketLoss

@@ -35,6 +35,8 @@ type leading struct {
 	attemptCounts [raft.MaxVoters]int
 	retryAt       clock.Instant
 	retryDelay    time.Duration
+
+	preferred preferredTransfer
 }
 
 func (l *leading) recordOwnPause(now clock.Instant, pause time.Duration) {

@@ -28,9 +28,10 @@ type Policy struct {
 	resumedAt clock.Instant
 	peers     [raft.MaxVoters]peer
 	// links is this voter's own report.
-	links    [raft.MaxVoters]Link
-	load     load
-	loadTest loadTest
+	links       [raft.MaxVoters]Link
+	load        load
+	loadTest    loadTest
+	preferences Preferences
 	// leading is nil unless this voter serves as the leader.
 	leading *leading
 

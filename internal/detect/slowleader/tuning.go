@@ -84,3 +84,9 @@ const (
 
 // retryBackoff separates the attempts of one leader. A load test costs bandwidth, and a transfer that fails pauses appends.
 var retryBackoff = backoff.Policy{Min: time.Second, Max: time.Minute}
+
+// minPreferredDuration keeps leadership away from a zone that has only just returned.
+const minPreferredDuration = 5 * time.Second
+
+// preferredRetryBackoff is added to it after each transfer that has failed.
+var preferredRetryBackoff = backoff.Policy{Min: 5 * time.Second, Max: 5 * time.Minute}

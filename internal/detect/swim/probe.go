@@ -119,7 +119,9 @@ func (n *Node) findProbe(answer *packet) *probe {
 func (n *Node) finishProbe(ack *packet) {
 	if p := n.findProbe(ack); p != nil {
 		if p.isSample && ack.sequence == p.sequence {
-			n.selfCheck.observeRoundTrip(n.now.Sub(p.startedAt))
+			if n.selfCheck.observeAnsweredPing(); p.target.Zone == n.self.Zone {
+				n.selfCheck.observeRoundTrip(n.now.Sub(p.startedAt))
+			}
 			n.roundTrips.Observe(n.now.Sub(p.startedAt))
 		} else if p.isSample {
 			n.selfCheck.observeLostPing()

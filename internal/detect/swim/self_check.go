@@ -13,7 +13,8 @@ import (
 // Each member measures itself with its random probes and its timer, and compares the result with the
 // median of its subjects, whose heartbeats carry theirs. Its probes go to random peers, so neither
 // one bad link nor another member's fault makes it report itself, and a fault that all share is no
-// impairment. See journal/gossip-impairments.md.
+// impairment. Only round trips within its own zone count, because a steady distance is none either.
+// See journal/gossip-impairments.md.
 
 // measurements is what a heartbeat tells about its sender, in its target, which version 1 ignores:
 //
@@ -51,8 +52,10 @@ type selfCheck struct {
 
 func (c *selfCheck) observeRoundTrip(roundTrip time.Duration) {
 	copy(c.roundTrips[1:], c.roundTrips[:])
-	c.roundTrips[0], c.lostPings = roundTrip, c.lostPings<<1
+	c.roundTrips[0] = roundTrip
 }
+
+func (c *selfCheck) observeAnsweredPing() { c.lostPings <<= 1 }
 
 func (c *selfCheck) observeLostPing() { c.lostPings = c.lostPings<<1 | 1 }
 

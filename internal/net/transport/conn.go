@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,6 +30,9 @@ type Conn struct {
 	tls              *tlsStream
 	peerCertificates []*x509.Certificate
 	grant            *auth.Grant
+
+	// sentBytes counts what the kernel has accepted since the last TakeSentBytes.
+	sentBytes atomic.Uint64
 
 	receiver receiver
 	sender   sender
@@ -69,6 +73,9 @@ func (c *Conn) Context() context.Context { return c.ctx }
 func (c *Conn) GetRemoteIP() netip.Addr {
 	return c.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
 }
+
+// TakeSentBytes returns the bytes that have been written to the socket since the previous call. It also works after Close.
+func (c *Conn) TakeSentBytes() uint64 { return c.sentBytes.Swap(0) }
 
 // SyscallConn gives access to socket options such as TCP_INFO.
 func (c *Conn) SyscallConn() syscall.RawConn { return c.raw }

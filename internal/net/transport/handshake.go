@@ -169,5 +169,8 @@ func (c *Conn) receiveHello(identity *Identity) (token string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return hello.token, identity.negotiateVersion(c, hello.versions)
+	if err = identity.negotiateVersion(c, hello.versions); err == nil && c.peer.Name != "" && identity.ObserveMemberConn != nil {
+		identity.ObserveMemberConn(c)
+	}
+	return hello.token, err
 }

@@ -18,6 +18,8 @@ type Identity struct {
 	Name string
 	// Versions, unless zero, replaces wire.SupportedVersions, so that a test can act as another release. It is immutable.
 	Versions wire.VersionRange
+	// ObserveMemberConn, unless nil, gets each connection with another member after its handshake. It must not block, and is immutable.
+	ObserveMemberConn func(*Conn)
 	Security
 	clusterID    atomic.Pointer[event.ClusterID]
 	featureLevel atomic.Uint32

@@ -66,6 +66,7 @@ func (c *Conn) writeSocket(chunks [][]byte, mayBlock bool) (int, error) {
 	if write.errno != 0 && write.errno != syscall.EAGAIN {
 		return 0, os.NewSyscallError("writev", write.errno)
 	}
+	c.sentBytes.Add(uint64(max(write.count, 0)))
 	return write.count, err
 }
 

@@ -3,6 +3,7 @@ package feedplan
 import (
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/backoff"
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -69,7 +70,8 @@ func (a *alternative) getWatchDeadline() clock.Instant {
 
 func (a *alternative) recordFailure(now clock.Instant) {
 	a.watch, a.retryDelay = watch{}, redialBackoff.GetDelay(a.retryDelay)
-	a.retryTime = now.Add(a.retryDelay)
+	// The low bits of the time differ between members, which therefore do not redial a returning zone together.
+	a.retryTime = now.Add(backoff.AddJitter(a.retryDelay, float64(uint64(now)%jitterSteps)/jitterSteps))
 }
 
 func (a *alternative) extendProbation(now clock.Instant) {

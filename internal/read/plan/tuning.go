@@ -47,6 +47,8 @@ const (
 	lateReportLag = ReportInterval + maxParentLag
 	// watchTimeout closes a watch that owes a report. Its peer may be a process that no longer exists.
 	watchTimeout = 2 * time.Second
+	// jitterSteps is prime, so that the jitter also varies with a coarse clock.
+	jitterSteps = 1009
 	// probationRetention is how long a source must have had no fault for its next one to count as the first.
 	probationRetention = time.Minute
 )

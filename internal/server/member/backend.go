@@ -72,6 +72,7 @@ func (a roleAdapter) GetStatus() service.Status {
 	// `quorlog status` asks only voters, so the leader warns for the other members.
 	status.Warnings = append(status.Warnings, a.host.Membership.ListWarnings(status.State == service.StateLeader)...)
 	status.Warnings = append(status.Warnings, a.host.kafkaLosses.ListWarnings()...)
+	status.CrossZoneSentBytes = a.host.crossZone.countBytes()
 	if a.host.Drain.IsAnnounced() {
 		status.IsDraining, status.IsReady = true, false
 	}

@@ -37,6 +37,7 @@ type Host struct {
 	startTime       time.Time
 	sockets         *sockets
 	gossip          gossipSwitch
+	crossZone       crossZoneMeter
 	kafkaLosses     kafkaapi.LossReport
 	kafkaSharedKeys kafkaapi.SharedKeyDetector
 	// clientCounters count the connections of native, HTTP and Kafka clients.
@@ -93,6 +94,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	h.Membership = gossip.New(gossipConfig)
+	h.meterCrossZoneBytes()
 	uplinkConfig := uplink.ClientConfig{
 		Dialer:            h.Dialer,
 		IsVoter:           config.Role == service.RoleVoter,

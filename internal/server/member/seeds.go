@@ -33,7 +33,7 @@ func (h *Host) listSeedAddresses() []string {
 // That also finds voters that have all moved while this member was cut off.
 func (h *Host) searchVoters(ctx context.Context) {
 	for delay := surveyBackoff.Min; len(h.Uplink.ListAssignments()) == 0; delay = surveyBackoff.GetDelay(delay) {
-		if h.surveySeeds(ctx); !notify.Sleep(ctx, delay) {
+		if h.surveySeeds(ctx); !notify.Sleep(ctx, backoff.AddJitter(delay, rand.Float64())) {
 			return
 		}
 	}

@@ -35,7 +35,9 @@ func (r *statusReporter) getStatus() service.Status {
 	status.Warnings = append(status.Warnings, r.directory.listWarnings(r.host.Config, c.isVerified())...)
 	c.tieredLog.addArchiveStatus(&status)
 	c.creation.addStatus(&status)
-	status.Settings = setting.ListLocal(c.state)
+	if status.Settings = setting.ListLocal(c.state); status.State == service.StateLeader {
+		status.Warnings = append(status.Warnings, listZoneWarnings(c.listVoterZones(), c.listLeaderZones())...)
+	}
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
 	// A rolling restart continues once this voter is ready, and may then make it the leader. Without
 	// filters it would read the disk several times for each append, and page faults would stall its commits.

@@ -42,6 +42,12 @@ func (c *consensus) transferBeforeStop(ctx context.Context) {
 	if c.getSummary().Leader != c.self || c.voterCount == 1 {
 		return
 	}
+	if successor := c.findPreferredSuccessor(); successor != "" {
+		// After a failure, any other voter will do.
+		if _, err := c.TransferLeadership(ctx, successor); err == nil || c.getSummary().Leader != c.self {
+			return
+		}
+	}
 	if _, err := c.TransferLeadership(ctx, ""); err != nil {
 		c.logger.Warn("stopping without a successor", "error", err)
 	}

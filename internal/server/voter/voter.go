@@ -124,7 +124,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	retained.hasServed = true
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
 	for _, run := range []func(context.Context){
-		c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings,
+		c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.followLeaderZones, c.exchangeReadings,
 		c.runCatchUp, c.features.run, c.creation.logWait, c.followAssignments, c.assigner.run, c.forker.commitLineage,
 	} {
 		defer member.StartComponent(run)()
@@ -216,7 +216,7 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 	c.elections = electionlog.NewRecorder(config.Name, c.getEvidenceLocked)
 	c.uplinkServer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
-		GetLeaderSilence: c.getLeaderSilence, Client: host.Uplink, Logger: config.Logger,
+		GetLeaderSilence: c.getLeaderSilence, GetZone: host.Membership.GetZone, Client: host.Uplink, Logger: config.Logger,
 		HasFewThreads: hasFewThreads, GetIncarnationNonce: func() uint64 { return c.mesh.nonce },
 	})
 	host.Membership.Subscribe(c.observeMember)

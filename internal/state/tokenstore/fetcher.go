@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/backoff"
 	"github.com/quorlog/quorlog/internal/base/notify"
 )
 
@@ -59,7 +60,7 @@ func (s *Subscriber) fetchFromAnyVoter(ctx context.Context, voterIndex int) int 
 			warningTime = now.Add(warningInterval)
 			s.Logger.Warn("cannot fetch the list of revoked tokens; retrying", "error", err)
 		}
-		notify.Sleep(ctx, retryDelay)
+		notify.Sleep(ctx, backoff.AddJitter(retryDelay, rand.Float64()))
 		retryDelay, replyTimeout = retryBackoff.GetDelay(retryDelay), min(replyTimeout+confirmationDelay, maxReplyTimeout)
 	}
 	return voterIndex

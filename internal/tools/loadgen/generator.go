@@ -29,6 +29,9 @@ var ErrNoLeaderRead = errors.New("no voter answered a leader read")
 
 // Generator is a running load.
 type Generator struct {
+	// crossZoneStart is from before the load.
+	crossZoneStart crossZoneSample
+
 	config   Config
 	dialer   *dialer
 	workload workload
@@ -74,7 +77,11 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, err
 	}
 	notify.Sleep(ctx, g.getEndTime().Sub(clock.Now()))
-	return g.Finish()
+	g.StopLoad()
+	crossZoneBytes := g.crossZoneStart.measureBytesPerAppend(g.sampleCrossZoneBytes(ctx, g.crossZoneStart.members))
+	result, err := g.Finish()
+	result.CrossZoneBytesPerAppend = crossZoneBytes
+	return result, err
 }
 
 // Start returns once the load has begun. ctx has no effect afterwards.
@@ -105,6 +112,9 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	g.firstOffset = g.fetchRecentOffset(ctx)
 	if g.firstOffset, err = g.fetchEndOffset(ctx); err != nil {
 		return nil, err
+	}
+	if config.Duration > 0 {
+		g.crossZoneStart = g.sampleCrossZoneBytes(ctx, g.topology.listMembers(service.Roles...))
 	}
 	if err := g.topology.restrictToHost(config.MemberHost); err != nil {
 		return nil, err

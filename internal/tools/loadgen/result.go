@@ -49,6 +49,8 @@ type Result struct {
 	DrainTime Milliseconds `json:"drain_ms"`
 	// MinServerAcknowledgedPercent is the lowest share of its appends that any server got acknowledged.
 	MinServerAcknowledgedPercent float64 `json:"min_server_acknowledged_percent"`
+	// CrossZoneBytesPerAppend is what members sent to members of other zones. It is nil without zones, or if a member failed.
+	CrossZoneBytesPerAppend *float64 `json:"cross_zone_bytes_per_append,omitempty"`
 	// LeaderChangeCount counts the terms after the first in which a voter reported a leader.
 	LeaderChangeCount int `json:"leader_change_count"`
 

@@ -64,6 +64,9 @@ func (s *Server) handleEcho(conn *transport.Conn, payload []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if gateway := s.probedGateways[conn]; gateway != nil && err == nil {
+		if s.config.GetZone != nil {
+			gateway.Zone = s.config.GetZone(conn.Peer().Name)
+		}
 		s.slowGateways.ObserveEcho(now, gateway, sentAt)
 	}
 	return err

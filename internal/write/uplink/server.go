@@ -39,7 +39,9 @@ type Leader interface {
 // ServerConfig holds a Server's dependencies. All except GetIncarnationNonce are required.
 type ServerConfig struct {
 	Identity *transport.Identity
-	Leader   Leader
+	// GetZone, unless nil, returns the zone of a member.
+	GetZone func(name string) string
+	Leader  Leader
 	// GetLeadership returns this voter's own view. Members send to a voter as soon as it names
 	// itself with HasQuorum, so it should do that only once Leader accepts operations.
 	GetLeadership func() service.Leadership

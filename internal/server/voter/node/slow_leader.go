@@ -27,6 +27,8 @@ func (c *Consensus) applyMeasurements(now clock.Instant) {
 	c.Replica.SetSlowVoters(isSlow)
 	if decision := c.Policy.Decide(c.Replica.CanSucceed); decision.Cause != "" && c.Replica.StartSlowTransfer(now, decision.Alternative) {
 		c.SlowTransfer, c.isTransferringAsSlow = decision, true
+	} else if successor := c.Policy.DecidePreferredTransfer(c.Replica.CanSucceed); successor != raft.NoVoter {
+		c.Replica.StartTransfer(now, successor)
 	}
 }
 
