@@ -30,6 +30,7 @@ var (
 	ErrNoQuorum           error = problem.NoQuorum
 	ErrLagging            error = problem.Lagging
 	ErrStorageFull        error = problem.StorageFull
+	ErrTrimmed            error = problem.Trimmed
 	ErrSuperseded         error = problem.Superseded
 )
 

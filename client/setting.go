@@ -21,21 +21,25 @@ func (c *Client) ListSettings(ctx context.Context) (settings []Setting, err erro
 // SetSetting needs the admin scope, and returns the value in its canonical form. For an unknown name the error is [ErrNotFound].
 // It finds a voter through any server, and does not retry. After [ErrOutcomeUnknown], repeat it.
 func (c *Client) SetSetting(ctx context.Context, name, value string) (stored Setting, err error) {
+	err = c.requestFromVoter(ctx, clientproto.Request{Kind: clientproto.KindSetSetting, Setting: &Setting{Name: name, Value: value}}, &stored)
+	return stored, err
+}
+
+// requestFromVoter finds a voter through any server, and does not retry.
+func (c *Client) requestFromVoter(ctx context.Context, request clientproto.Request, document any) error {
 	members, err := c.ListMembers(ctx, "")
 	if err != nil {
-		return stored, err
+		return err
 	}
 	members = slices.DeleteFunc(members, func(member Member) bool { return member.Role != service.RoleVoter || member.State != service.Alive })
 	if len(members) == 0 {
-		return stored, problem.Errorf(problem.NoQuorum, "the server lists no voter as alive; run `quorlog status`")
+		return problem.Errorf(problem.NoQuorum, "the server lists no voter as alive; run `quorlog status`")
 	}
 	var voters []server
 	for _, member := range members {
 		voters = append(voters, server{address: member.Address})
 	}
-	request := clientproto.Request{Kind: clientproto.KindSetSetting, Setting: &Setting{Name: name, Value: value}}
-	err = c.inspectFirst(ctx, voters, func(ctx context.Context, current *session) error {
-		return current.requestDocument(ctx, request, &stored)
+	return c.inspectFirst(ctx, voters, func(ctx context.Context, current *session) error {
+		return current.requestDocument(ctx, request, document)
 	})
-	return stored, err
 }

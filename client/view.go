@@ -77,8 +77,8 @@ func (v *view) verifyHistory(ctx context.Context, current *session) error {
 	if errors.Is(err, ErrLagging) && !problem.IsArchiveFailure(err) {
 		err = compareLogPosition(ctx, current, logPosition, service.DefaultTimeout)
 	}
-	// If the batch is in an unreadable archive, the equal cluster ID stands for the comparison.
-	if err != nil && !problem.IsArchiveFailure(err) {
+	// If the batch is trimmed or in an unreadable archive, the equal cluster ID stands for the comparison.
+	if err != nil && !problem.IsArchiveFailure(err) && !errors.Is(err, ErrTrimmed) {
 		return err
 	}
 	current.isHistoryVerified = true

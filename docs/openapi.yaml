@@ -270,6 +270,19 @@ paths:
           description: The setting, with its value in canonical form
           content: {application/json: {schema: {$ref: "#/components/schemas/Setting"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/trim:
+    post:
+      operationId: trimLog
+      summary: Remove the oldest events for good
+      description: Send it to any voter, with an admin token. It can be repeated.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TrimRequest"}}}
+      responses:
+        "200":
+          description: What the trim has removed, or would remove
+          content: {application/json: {schema: {$ref: "#/components/schemas/TrimResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/replicas:
     get:
       operationId: listReplicas
@@ -383,7 +396,7 @@ components:
     from:
       name: from
       in: query
-      description: The first offset. It is 0 if neither from nor since is set.
+      description: The first offset. It is the start of the log if neither from nor since is set. A trimmed one gets 410.
       schema: {$ref: "#/components/schemas/Offset"}
     since:
       name: since
@@ -546,9 +559,10 @@ components:
       type: object
       required: [code, detail, status, title]
       properties:
+        start_offset: {type: integer, format: int64, description: The first offset of the log. Only the code trimmed has it.}
         code:
           type: string
-          enum: [invalid_request, unauthenticated, forbidden, not_found, history_mismatch, predecessor_missing, version_conflict,
+          enum: [invalid_request, unauthenticated, forbidden, not_found, trimmed, history_mismatch, predecessor_missing, version_conflict,
             too_large, request_id_conflict, overloaded, no_quorum, lagging, outcome_unknown, storage_full, superseded]
         detail: {type: string, description: The cause and the remedy}
         outcome: {type: string, enum: [refused, unknown], description: With unknown the append may be stored. Retry it with the same request ID.}
@@ -627,6 +641,7 @@ components:
         max_feature_level: {type: integer, format: int64}
         leader: {type: string, nullable: true}
         term: {type: integer, format: int64}
+        start_offset: {$ref: "#/components/schemas/Offset"}
         end_offset: {$ref: "#/components/schemas/Offset"}
         has_quorum: {type: boolean}
         commit_stalled: {type: boolean}
@@ -841,6 +856,30 @@ components:
       required: [value]
       properties:
         value: {type: string}
+    TrimRequest:
+      type: object
+      description: It has either before_offset or before_time.
+      properties:
+        before_offset: {$ref: "#/components/schemas/Offset"}
+        before_time: {type: string, format: date-time}
+        pass_cursors: {type: array, items: {type: string}, description: The cursors and Kafka groups that may lose unread events}
+        dry_run: {type: boolean}
+    TrimResult:
+      type: object
+      required: [start_offset, event_count, byte_count, passed_cursors, blocking_cursors, dry_run]
+      properties:
+        start_offset: {$ref: "#/components/schemas/Offset"}
+        event_count: {type: integer, format: int64}
+        byte_count: {type: integer, format: int64, description: An estimate of the stored size}
+        passed_cursors: {type: array, items: {$ref: "#/components/schemas/PassedCursor"}}
+        blocking_cursors: {type: array, items: {$ref: "#/components/schemas/PassedCursor"}, description: The trim stops at the first.}
+        dry_run: {type: boolean}
+    PassedCursor:
+      type: object
+      required: [name, next_offset]
+      properties:
+        name: {type: string}
+        next_offset: {$ref: "#/components/schemas/Offset"}
     Accusation:
       type: object
       required: [accuser, reason]

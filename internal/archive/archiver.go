@@ -55,6 +55,8 @@ type Config struct {
 	VoterNames []string
 	// IsAccepted, unless nil, reports whether this voter may write to Store.
 	IsAccepted func() bool
+	// GetLogStart, unless nil, returns the last trimmed batch, which is in this voter's committed log.
+	GetLogStart func() event.LogPosition
 	// Scheduler, unless nil, paces uploads and checks.
 	Scheduler *background.Scheduler
 	Logger    *slog.Logger
@@ -77,8 +79,8 @@ type Archiver struct {
 	// isSuccessionAnnounced means that this process has told the parent that it is superseded.
 	isSuccessionAnnounced, isListingSuccessors atomic.Bool
 
-	uploadFailure, checkFailure, readFailure, scrubFailure, manifestFailure failureTracker
-	lastConfirmation                                                        atomic.Pointer[confirmation]
+	uploadFailure, checkFailure, readFailure, scrubFailure, manifestFailure, deletionFailure failureTracker
+	lastConfirmation                                                                         atomic.Pointer[confirmation]
 	// Repairs have their own throttle, so that one that keeps failing delays no new object.
 	uploadThrottle, repairThrottle uploadThrottle
 	// damagedRead, unless nil, is the latest read that found damage.
@@ -111,19 +113,20 @@ func (a *Archiver) Run(ctx context.Context) error {
 	group.Go(func() { a.runManifestUpdates(ctx) })
 	group.Go(func() { a.runSuccessorSearch(ctx) })
 	group.Go(func() { a.runSuccessorRecording(ctx) })
+	group.Go(func() { a.runDeletions(ctx) })
 	group.Go(func() { newScrubber(a).run(ctx) })
 	group.Go(func() {
 		for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, measurementInterval) {
 			a.measureProgress(ctx, a.getRecord())
 		}
 	})
-	return a.runRetention(ctx)
+	return a.runSegmentRemoval(ctx)
 }
 
 // ReadArchive returns a non-empty prefix of what query selects.
 func (a *Archiver) ReadArchive(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
 	batches, err := a.clientReader.ReadBatches(ctx, a.getReadCatalog(), query)
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, ErrDamaged) && !a.isExpired(query.Start) {
 		a.damagedRead.Store(&query)
 	}
 	return batches, err
@@ -137,7 +140,14 @@ func (a *Archiver) getReadCatalog() Catalog {
 	return recorded
 }
 
-func (a *Archiver) readRecord() (Record, error) { return DecodeRecord(a.voter.ListState(StateKey)) }
+// readRecord gives an archive without objects the start of the log, because the voters may have removed the batches before it.
+func (a *Archiver) readRecord() (Record, error) {
+	record, err := DecodeRecord(a.voter.ListState(StateKey))
+	if err == nil && record.version == 0 && a.config.GetLogStart != nil && a.voter.GetBase().Index > 0 {
+		record.Catalog = newEmptyCatalog(a.config.GetLogStart())
+	}
+	return record, err
+}
 
 // getRecord returns the zero Record if the state's is unreadable. Nothing is removed or uploaded
 // then, and GetStatus has the error.

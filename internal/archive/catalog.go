@@ -24,7 +24,7 @@ const (
 	maxIndexBytes = 1 << 20
 )
 
-// Reference identifies an object and its contents. The zero value precedes the first object.
+// Reference identifies an object and its contents. One with Number 0 precedes the first object.
 type Reference struct {
 	// ClusterID is that of the writer. A restored cluster also refers to its source's objects.
 	ClusterID event.ClusterID
@@ -54,6 +54,22 @@ type Catalog struct {
 // GetLast returns the newest object, or the zero Reference.
 func (c Catalog) GetLast() Reference { return c.getBefore(len(c.references)) }
 
+// GetStart returns the position before the first object. It is zero unless the log was trimmed before its first upload.
+func (c Catalog) GetStart() event.LogPosition {
+	if len(c.references) == 0 || c.references[0].Number > 0 {
+		return event.LogPosition{}
+	}
+	return c.references[0].End
+}
+
+// newEmptyCatalog returns the Catalog of an archive whose first object will follow start.
+func newEmptyCatalog(start event.LogPosition) Catalog {
+	if start.Index == 0 {
+		return Catalog{}
+	}
+	return Catalog{references: []Reference{{End: start}}}
+}
+
 func (c Catalog) getBefore(index int) Reference {
 	if index == 0 {
 		return Reference{}
@@ -63,6 +79,9 @@ func (c Catalog) getBefore(index int) Reference {
 
 func (c Catalog) addObject(added Reference, size int64) Catalog {
 	kept := slices.DeleteFunc(slices.Clone(c.references), func(older Reference) bool {
+		if older.Number == 0 {
+			return false
+		}
 		reach := uint64(catalogFanOut)
 		for older.Number%reach == 0 {
 			reach *= catalogFanOut
@@ -80,7 +99,7 @@ func (s span) countObjects() uint64 { return s.last.Number - s.previous.Number }
 // findSpan returns the objects among which the batch at position is.
 func (c Catalog) findSpan(position feedplan.Position) (found span, exists bool) {
 	index := slices.IndexFunc(c.references, func(current Reference) bool { return position.IsReachedBy(current.End) })
-	if index < 0 {
+	if index < 0 || c.references[index].Number == 0 {
 		return span{}, false
 	}
 	return span{previous: c.getBefore(index), last: c.references[index]}, true
@@ -108,7 +127,8 @@ func decodeCatalog(decoder *wire.Decoder) Catalog {
 			ClusterID: event.DecodeClusterID(decoder), Number: decoder.ReadUvarint(), End: event.DecodeLogPosition(decoder),
 			IndexBytes: int64(decoder.ReadUvarint()), IndexHash: decoder.ReadUint64(),
 		}
-		if current.Number <= decoded.GetLast().Number || current.IndexBytes <= 0 || current.IndexBytes > maxIndexBytes {
+		isStart := len(decoded.references) == 0 && current == Reference{End: current.End} && current.End.Index > 0
+		if !isStart && (current.Number <= decoded.GetLast().Number || current.IndexBytes <= 0 || current.IndexBytes > maxIndexBytes) {
 			decoder.Failf("object %d is out of order or has an index of %d bytes", current.Number, current.IndexBytes)
 		}
 		decoded.references = append(decoded.references, current)

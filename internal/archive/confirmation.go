@@ -37,6 +37,7 @@ func (a *Archiver) getConfirmationError() error {
 // ConfirmRange is ConfirmPrefix for the batches after index after that read supplies. It writes damaged objects again.
 func (a *Archiver) ConfirmRange(ctx context.Context, after, limit event.Index, read LogReader) (event.Index, error) {
 	catalog := a.getRecord().Catalog
+	after = max(after, min(a.getExpiredIndex(catalog), limit))
 	// The record of a batch can be a whole outage later in the log.
 	if limit > max(after, catalog.GetLast().End.Index) {
 		batches, err := read(ctx, limit-1, limit)

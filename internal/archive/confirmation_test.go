@@ -145,7 +145,7 @@ func TestUnreadableNewestObjectIsWrittenAgainSoThatUploadsContinue(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		archiver, store, voter, objects := buildRecordedArchive(t, 3)
 		makeUnreadable(store, objects[2])
-		runRetentionFor(t, archiver, 2*probeInterval)
+		runSegmentRemovalFor(t, archiver, 2*probeInterval)
 		_, err := archiver.newWriter(testClusterID).AddObject(t.Context(), voter.record.Catalog, voter.log[objects[2].End.Index:])
 		segmenttest.RequireNoError(t, err)
 	})

@@ -23,7 +23,7 @@ import (
 //
 //	Manifest as JSON | newline | XXH3 of that JSON, in 16 hexadecimal digits | newline
 //
-// A reader ignores unknown fields. A field that a reader must understand, such as the start of a trimmed log, needs a higher version.
+// A reader ignores unknown fields. A field that a reader must understand needs a higher version.
 const (
 	manifestVersion  = 1
 	maxManifestBytes = 1 << 20
@@ -42,6 +42,9 @@ type Manifest struct {
 	Voters               []service.Endpoint `json:"voters"`
 	// LastObject is a lower bound of the archive's end, because a late writer may replace a newer manifest. It is zero before the first upload.
 	LastObject ManifestObject `json:"last_object,omitzero"`
+	// Expired is the last trimmed batch whose grace period has ended. This cluster needs no object that ends at or before it.
+	// It is a lower bound too, and is written before those objects are deleted.
+	Expired ManifestPosition `json:"expired,omitzero"`
 	// CommitEndOffset is a lower bound of the end of the committed log. The events after LastObject were waiting for their upload.
 	CommitEndOffset event.Offset `json:"commit_end_offset"`
 	// UpdateTime is by the writer's clock. A leader with a quorum writes the manifest every UpdateIntervalSeconds.
@@ -58,6 +61,12 @@ type ManifestObject struct {
 	EndIndex  event.Index  `json:"end_index"`
 	EndOffset event.Offset `json:"end_offset"`
 	EndTime   time.Time    `json:"end_time"`
+}
+
+// ManifestPosition is the end of a batch.
+type ManifestPosition struct {
+	EndIndex  event.Index  `json:"end_index"`
+	EndOffset event.Offset `json:"end_offset"`
 }
 
 // NewManifestObject returns the zero value for the zero Reference.
@@ -139,26 +148,35 @@ func (w Writer) putText(ctx context.Context, key, text string) error {
 // CheckClusterStopped fails if the manifest of clusterID advances. It waits for up to one update interval, unless the manifest is
 // older than that. A cluster without a manifest passes. The check guards against a wrong flag, and no promise depends on its clocks.
 func (r *Reader) CheckClusterStopped(ctx context.Context, clusterID event.ClusterID) error {
+	isRunning, err := r.watchManifest(ctx, clusterID)
+	if isRunning {
+		return NewRunningParentError(clusterID, fmt.Sprintf("it has just updated its manifest in %s", r.store))
+	}
+	return err
+}
+
+// watchManifest has the rules of CheckClusterStopped.
+func (r *Reader) watchManifest(ctx context.Context, clusterID event.ClusterID) (isRunning bool, _ error) {
 	first, err := r.ReadManifest(ctx, clusterID)
 	if errors.Is(err, ErrDamaged) {
-		return nil
+		return false, nil
 	}
 	period := min(time.Duration(first.UpdateIntervalSeconds*float64(time.Second)), maxManifestInterval) + manifestUpdateSlack
 	deadline := time.Now().Add(min(period, period-time.Since(first.UpdateTime)))
 	for current := first; err == nil; current, err = r.ReadManifest(ctx, clusterID) {
 		if !current.UpdateTime.Equal(first.UpdateTime) {
-			return NewRunningParentError(clusterID, fmt.Sprintf("it has just updated its manifest in %s", r.store))
+			return true, nil
 		}
 		if !time.Now().Before(deadline) {
-			return nil
+			return false, nil
 		}
 		select {
 		case <-time.After(min(time.Until(deadline), minManifestInterval)):
 		case <-ctx.Done():
-			return ctx.Err()
+			return false, ctx.Err()
 		}
 	}
-	return err
+	return false, err
 }
 
 // NewRunningParentError refuses PurposeSupersede, with the evidence that cluster parentID is running.

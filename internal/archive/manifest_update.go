@@ -77,6 +77,8 @@ func (a *Archiver) describeCluster() Manifest {
 	if lineage, exists := a.getLineage(a.voter.GetClusterID()); exists {
 		manifest.ParentID, manifest.ForkOffset, manifest.Purpose = lineage.ParentID.String(), lineage.ForkOffset, lineage.Purpose
 	}
+	expired := a.getLedger().Expired.Last
+	manifest.Expired = ManifestPosition{EndIndex: expired.Index, EndOffset: expired.EndOffset}
 	_, manifest.OverriddenSuccessors = a.listRecordedSuccessors()
 	return manifest
 }

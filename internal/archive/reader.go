@@ -152,3 +152,10 @@ func NewRestoreReader(store objectstore.Store, timeout time.Duration) *Reader {
 	reader.serverErrorTimeout = restoreServerErrorTimeout
 	return reader
 }
+
+// OpenCommandReader returns a NewRestoreReader for a command, which outlasts a store's throttling.
+func OpenCommandReader(config objectstore.Config) (*Reader, error) {
+	config.RetriesThrottling = true
+	store, err := objectstore.Open(config)
+	return NewRestoreReader(store, commandReadTimeout), err
+}

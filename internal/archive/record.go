@@ -44,3 +44,7 @@ func DecodeRecord(entries []service.StateEntry) (Record, error) {
 	}
 	return decoded, nil
 }
+
+func (r Record) isSameAs(other Record) bool {
+	return r.version == other.version && r.GetLast() == other.GetLast()
+}

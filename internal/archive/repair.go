@@ -90,6 +90,9 @@ func (a *Archiver) readLoggedRecord(ctx context.Context, version event.Index, la
 // checkCatalogIdentity is checkStoreIdentity for a store that lacks the newest objects of catalog.
 func (a *Archiver) checkCatalogIdentity(ctx context.Context, catalog Catalog) error {
 	for _, object := range catalog.references {
+		if object.Number == 0 {
+			continue
+		}
 		if err := a.reader.probeObject(ctx, object); !errors.Is(err, ErrDamaged) {
 			return err
 		}
@@ -122,7 +125,7 @@ func (a *Archiver) checkOrRepairObject(ctx context.Context, found span, check ob
 
 // rewriteObject returns nil only after it has read every byte of found.last back.
 func (a *Archiver) rewriteObject(ctx context.Context, found span, after event.Index, read LogReader) error {
-	var earlier Catalog
+	earlier := newEmptyCatalog(found.previous.End)
 	if found.previous.Number > 0 {
 		index, err := a.reader.fetchIndex(ctx, found.previous)
 		if err != nil {

@@ -39,10 +39,10 @@ func buildRecordedArchive(t *testing.T, objectCount int) (archiver *Archiver, st
 	return archiver, store, voter, objects
 }
 
-func runRetentionFor(t *testing.T, archiver *Archiver, duration time.Duration) {
+func runSegmentRemovalFor(t *testing.T, archiver *Archiver, duration time.Duration) {
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
-	segmenttest.RequireNoError(t, archiver.runRetention(ctx))
+	segmenttest.RequireNoError(t, archiver.runSegmentRemoval(ctx))
 }
 
 func TestAnyNumberOfLostNewestObjectsIsWrittenAgain(t *testing.T) {
@@ -61,7 +61,7 @@ func TestAnyNumberOfLostNewestObjectsIsWrittenAgain(t *testing.T) {
 				if voter.removableIndex = voter.base.Index; isRemovable {
 					voter.removableIndex = voter.record.GetLast().End.Index
 				}
-				runRetentionFor(t, archiver, 2*probeInterval)
+				runSegmentRemovalFor(t, archiver, 2*probeInterval)
 				err := NewReader(store, time.Minute).ScanObjects(t.Context(), voter.record.Catalog, getDamage)
 				if err != nil || voter.base.Index != voter.removableIndex {
 					t.Errorf("after the loss of %d objects, the base is %d, expected %d, and a scan returns %v", lostCount, voter.base.Index, voter.removableIndex, err)

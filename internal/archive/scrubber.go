@@ -56,8 +56,9 @@ func (s *scrubber) run(ctx context.Context) {
 
 func (s *scrubber) scrubNextObject(ctx context.Context, catalog Catalog) {
 	skipped, endIndex := s.findLastSkippedObject(ctx, catalog), catalog.GetLast().End.Index
-	objectCount := catalog.GetLast().Number - skipped.Number
-	if objectCount == 0 {
+	objectCount := catalog.GetLast().Number - max(skipped.Number, min(s.archiver.getDeletedObjects().ObjectCount, catalog.GetLast().Number))
+	skipped.End.Index = max(skipped.End.Index, s.archiver.getExpiredIndex(catalog))
+	if objectCount == 0 || skipped.End.Index >= endIndex {
 		return
 	}
 	if s.nextIndex == 0 {
@@ -109,7 +110,7 @@ func (s *scrubber) recheckSuspects(ctx context.Context, catalog Catalog) error {
 			}
 			_, first.err = s.checkObject(ctx, catalog, first.index, check)
 		}
-		if first.err != nil {
+		if first.err != nil && first.index > s.archiver.getExpiredIndex(catalog) {
 			return first.err
 		}
 	}

@@ -17,6 +17,9 @@ import (
 func (a *Archiver) repeatDamagedRead(ctx context.Context) {
 	if query := a.damagedRead.Load(); query != nil {
 		_, err := a.reader.ReadBatches(ctx, a.getReadCatalog(), *query)
+		if a.isExpired(query.Start) {
+			err = nil
+		}
 		if a.readFailure.recordResult(a.config.Logger, err); err == nil {
 			a.damagedRead.CompareAndSwap(query, nil)
 		}
@@ -50,6 +53,12 @@ func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string
 		Location: a.config.Store.String(), EndOffset: record.GetLast().End.EndOffset, ObjectCount: record.GetLast().Number,
 		TotalBytes: record.TotalBytes, Uploader: record.Uploader,
 		LocalStartOffset: a.voter.GetBase().EndOffset, FreeBytes: a.freeBytes.Load(), IsFailing: err != nil,
+	}
+	if deleted := a.getDeletedObjects(); deleted.ObjectCount < status.ObjectCount {
+		status.ObjectCount, status.TotalBytes = status.ObjectCount-deleted.ObjectCount, status.TotalBytes-deleted.ByteCount
+	}
+	if err := a.deletionFailure.getError(); err != nil {
+		warnings = append(warnings, "the archive keeps the objects of trimmed events: "+err.Error())
 	}
 	if pending := a.oldestPending.Load(); pending.Index > 0 {
 		lag := max(time.Since(pending.Timestamp.Time()), 0)

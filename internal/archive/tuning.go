@@ -23,6 +23,8 @@ const (
 const (
 	// readTimeout leaves time to answer a request with the default deadline.
 	readTimeout = 3 * time.Second
+	// commandReadTimeout ends a command's read that the archive does not answer.
+	commandReadTimeout = 30 * time.Second
 	// logReadBytes bounds the memory of one read from the local log.
 	logReadBytes = 1 << 20
 	// pollInterval is how often the archiver checks whether an upload is due.
@@ -109,6 +111,17 @@ const (
 	// probeInterval is how often a voter with nothing to remove checks the archive, to warn early.
 	probeInterval = 5 * time.Second
 )
+
+// Deletions.
+const (
+	// deletionPollInterval is how soon the leader acts on the end of a grace period.
+	deletionPollInterval = 500 * time.Millisecond
+	// maxConcurrentDeletions deletes a year of the largest objects in three hours, at 50 ms for each.
+	maxConcurrentDeletions = 8
+)
+
+// deletionBackoff separates the passes that have failed or that another cluster blocks. Each may list the whole archive.
+var deletionBackoff = backoff.Policy{Min: time.Second, Max: 10 * time.Minute}
 
 // Scrubbing.
 const (

@@ -24,7 +24,7 @@ func (a *Archiver) runUploads(ctx context.Context) {
 		current, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
-			for a.getRecord().version == record.version && current.Err() == nil {
+			for a.getRecord().isSameAs(record) && current.Err() == nil {
 				notify.Sleep(current, pollInterval)
 			}
 		}()
@@ -142,8 +142,10 @@ func (a *Archiver) computeUploadDelay(batch event.Batch, now time.Time) time.Dur
 	return min(max(interval-now.Sub(batch.Timestamp().Time()), 0), interval)
 }
 
+var bookkeepingKeys = []string{StateKey, LedgerKey, deletedKey}
+
 // hasUserData is false for the archive's own records, which would otherwise keep an idle log uploading.
 func hasUserData(batch event.Batch) bool {
 	records, _ := batch.DecodeControlRecords() // The replicated state reports malformed records.
-	return batch.EventCount() > 0 || slices.ContainsFunc(records, func(record event.ControlRecord) bool { return record.Key != StateKey })
+	return batch.EventCount() > 0 || slices.ContainsFunc(records, func(record event.ControlRecord) bool { return !slices.Contains(bookkeepingKeys, record.Key) })
 }

@@ -52,7 +52,7 @@ func TestRepairsThatTheStoreLosesAreThrottled(t *testing.T) {
 			uploadCount++
 			store.objects.Delete(key)
 		}
-		if runRetentionFor(t, archiver, 30*time.Minute); uploadCount < 2 || uploadCount > 12 {
+		if runSegmentRemovalFor(t, archiver, 30*time.Minute); uploadCount < 2 || uploadCount > 12 {
 			t.Errorf("the object was written %d times, expected 2 to 12", uploadCount)
 		}
 	})

@@ -14,6 +14,8 @@ type Window struct {
 	SegmentBases                      []event.LogPosition
 	Damage                            []segment.Range
 	SegmentBytes, MaxBytes, FreeBytes int64
+	// TrimmedIndex is the last batch that a trim has removed. The window keeps no segment that ends at or before it.
+	TrimmedIndex event.Index
 }
 
 // SelectPrefix returns the end of the last segment to remove, which is at most limit, or 0.
@@ -25,7 +27,7 @@ func (w Window) SelectPrefix(limit event.Index) (through event.Index) {
 	// again, because a repair would copy the archive to the disk.
 	damagedIndex := w.findDamagedPrefix()
 	for i, base := range w.SegmentBases {
-		if i > 0 && base.Index <= limit && (i < len(w.SegmentBases)-sealedCount || base.Index <= damagedIndex) {
+		if i > 0 && base.Index <= limit && (i < len(w.SegmentBases)-sealedCount || base.Index <= max(damagedIndex, w.TrimmedIndex)) {
 			through = base.Index
 		}
 	}

@@ -80,7 +80,7 @@ func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err er
 	}
 	err = printEvents(command.Context(), cluster, start, printer)
 	// In another history, resuming at nextOffset could skip events.
-	if err != nil && printer.nextOffset > 0 && !errors.Is(err, client.ErrHistoryMismatch) {
+	if err != nil && printer.nextOffset > 0 && !errors.Is(err, client.ErrHistoryMismatch) && !errors.Is(err, client.ErrTrimmed) {
 		return fmt.Errorf("%w\nTo resume, pass --from %d", err, printer.nextOffset)
 	}
 	return err
@@ -92,7 +92,7 @@ func newReadCommand() *cobra.Command {
 		Short: "Print the log through its current end",
 		Args:  rejectArguments,
 	}
-	options := addReadFlags(command, "0")
+	options := addReadFlags(command, "the start of the log")
 	consistency := choice{"leader", []string{"leader", "follower"}}
 	command.Flags().Var(&consistency, "consistency", "leader includes every acknowledged append; follower may lag, and needs no quorum")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -100,7 +100,16 @@ func newReadCommand() *cobra.Command {
 			if consistency.value == "follower" {
 				start.Consistency = client.ConsistencyFollower
 			}
-			return printLog(ctx, cluster, start, printer)
+			err := printLog(ctx, cluster, start, printer)
+			for startsAtLogStart := !command.Flags().Changed("from"); startsAtLogStart && printer.nextOffset == 0; {
+				startOffset, isTrimmed := client.GetStartOffset(err)
+				if !isTrimmed || startOffset <= start.From {
+					break
+				}
+				start.From, start.Since = startOffset, time.Time{}
+				err = printLog(ctx, cluster, start, printer)
+			}
+			return err
 		})
 	}
 	return command

@@ -53,6 +53,9 @@ func printReport(output io.Writer, report clusterReport) error {
 	} else {
 		fmt.Fprint(output, "No quorum.\n\n")
 	}
+	if report.StartOffset > 0 {
+		fmt.Fprintf(output, "The log is trimmed, and starts at offset %d.\n\n", report.StartOffset)
+	}
 	voterRows := [][]string{{"VOTER", "ADDRESS", "STATE", "TERM", "LEADER", "END OFFSET", "QUORUM", "WAITING FOR", "CATCH-UP"}}
 	for _, voter := range report.Voters {
 		voterRows = append(voterRows, formatVoterRow(voter))

@@ -22,12 +22,13 @@ type clusterReport struct {
 	// AwaitsCreation is true if every voter waits for `quorlog cluster create`.
 	AwaitsCreation bool `json:"awaits_creation,omitempty"`
 	// Leader is nil without a quorum.
-	Leader     *string       `json:"leader"`
-	Term       event.Term    `json:"term"`
-	EndOffset  event.Offset  `json:"end_offset"`
-	WaitingFor []string      `json:"waiting_for"`
-	Warnings   []string      `json:"warnings"`
-	Voters     []voterReport `json:"voters"`
+	Leader      *string       `json:"leader"`
+	Term        event.Term    `json:"term"`
+	StartOffset event.Offset  `json:"start_offset"`
+	EndOffset   event.Offset  `json:"end_offset"`
+	WaitingFor  []string      `json:"waiting_for"`
+	Warnings    []string      `json:"warnings"`
+	Voters      []voterReport `json:"voters"`
 	// Assignments is indexed by slot. Voters of v0.3.0 state none.
 	Assignments service.VoterAssignments `json:"assignments,omitempty"`
 	// Learners run without a slot.
@@ -137,6 +138,7 @@ func buildReport(members []service.Member, voters []voterReport) clusterReport {
 		if voter.Status == nil {
 			continue
 		}
+		report.StartOffset = max(report.StartOffset, voter.StartOffset)
 		report.Term, report.EndOffset = max(report.Term, voter.Term), max(report.EndOffset, voter.EndOffset)
 		report.FeatureLevel = max(report.FeatureLevel, voter.FeatureLevel, wire.FeatureLevel1)
 		report.WaitingFor = append(report.WaitingFor, voter.WaitingFor...)

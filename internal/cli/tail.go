@@ -19,13 +19,17 @@ func newTailCommand() *cobra.Command {
 		Args:  rejectArguments,
 	}
 	options := addReadFlags(command, "the end of the log")
-	cursorName := command.Flags().String("cursor", "", "resume at the cursor `NAME` and advance it; a new one starts at --from, --since or else 0")
+	cursorName := command.Flags().String("cursor", "", "resume at the cursor `NAME` and advance it; a new one starts at --from, --since or else the start of the log")
 	savesOnRead := command.Flags().Bool("save-on-read", false, "let --cursor write to a pipe, whose consumer must finish each event before it reads again")
 	command.RunE = func(*cobra.Command, []string) error {
 		return options.run(command, func(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) (err error) {
 			if command.Flags().Changed("cursor") {
 				if err := checkCursorOutput(printer.output, *savesOnRead, printer.remainingCount); err != nil {
 					return err
+				}
+				if !command.Flags().Changed("from") {
+					status, _ := cluster.GetStatus(ctx, "") // The tail reports an unreachable cluster, and a start that is too low.
+					start.From = status.StartOffset
 				}
 				return printFromCursor(ctx, cluster, *cursorName, start, printer)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // The field encoders take a prefix with the preceding punctuation and the field's name.
@@ -38,6 +39,9 @@ func appendProblem(buffer []byte, statusCode int, failure *problem.Error) []byte
 	buffer = appendStringField(buffer, `,"detail":`, failure.Detail)
 	switch failure.Code {
 	case problem.NotFound:
+	case problem.Trimmed:
+		startOffset, _ := service.GetStartOffset(failure)
+		buffer = appendIntegerField(buffer, `,"start_offset":`, startOffset)
 	case problem.OutcomeUnknown:
 		buffer = append(buffer, `,"outcome":"unknown"`...)
 	default:

@@ -21,7 +21,9 @@ const shutdownDetail = "this member is shutting down; retry through another memb
 
 var errReadInterrupted = &problem.Error{Code: problem.Lagging, Detail: shutdownDetail}
 
-func (h *handler) readPage(ctx context.Context, pages *readbudget.Reader, response http.ResponseWriter, query url.Values, request service.ReadRequest) (service.Page, error) {
+func (h *handler) readPage(ctx context.Context, pages *readbudget.Reader, response http.ResponseWriter, query url.Values, request service.ReadRequest,
+	startsAtLogStart bool,
+) (service.Page, error) {
 	readerOffset := max(request.From, request.MinEndOffset)
 	if err := h.checkHistory(response, query, readerOffset); err != nil {
 		return service.Page{}, err
@@ -36,6 +38,9 @@ func (h *handler) readPage(ctx context.Context, pages *readbudget.Reader, respon
 	defer context.AfterFunc(interruption, cancel)()
 	confirmEnd := h.newEndConfirmer(ctx, query, request)
 	page, err := pages.Read(ctx, request)
+	for startsAtLogStart && continueAtLogStart(&request, err) {
+		page, err = pages.Read(ctx, request)
+	}
 	if err == nil && needsEndConfirmation(query, request, page) {
 		page, err = h.confirmPageEnd(ctx, pages, request, page, confirmEnd)
 	}
@@ -78,7 +83,7 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 	}
 	pages := h.newPageReader(request.Context(), jsonFormat)
 	defer pages.Release()
-	page, err := h.readPage(request.Context(), pages, response, query, read)
+	page, err := h.readPage(request.Context(), pages, response, query, read, !query.Has("from"))
 	if err != nil {
 		return err
 	}
@@ -128,7 +133,7 @@ func (h *handler) serveEvent(response http.ResponseWriter, request *http.Request
 	}
 	pages := h.newPageReader(request.Context(), rawFormat)
 	defer pages.Release()
-	page, err := h.readPage(request.Context(), pages, response, query, read)
+	page, err := h.readPage(request.Context(), pages, response, query, read, false)
 	if err == nil {
 		err = page.AuthorizeTopics(auth.GetGrant(request.Context()))
 	}

@@ -27,6 +27,7 @@ var statusCodes = map[problem.Code]int{
 	problem.Forbidden:          http.StatusForbidden,
 	problem.NotFound:           http.StatusNotFound,
 	problem.PredecessorMissing: http.StatusPreconditionFailed,
+	problem.Trimmed:            http.StatusGone,
 	problem.HistoryMismatch:    http.StatusConflict,
 	problem.VersionConflict:    http.StatusPreconditionFailed,
 	problem.RequestIDConflict:  http.StatusUnprocessableEntity,

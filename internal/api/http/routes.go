@@ -40,6 +40,7 @@ var routes = map[string]*route{
 	voterPathPrefix:   {put: endpoint{serve: (*handler).serveVoterAssignment}},
 	settingPathPrefix: {put: endpoint{serve: (*handler).serveSettingWrite}},
 	"/v1/config":      {get: endpoint{serve: (*handler).serveSettings}},
+	"/v1/trim":        {post: endpoint{serve: (*handler).serveTrim}},
 	"/v1/topics":      {get: endpoint{serve: (*handler).serveTopics}},
 	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},
 	"/v1/appends":     {post: endpoint{serve: (*handler).serveLineAppends}},

@@ -25,6 +25,12 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 	if err = cmp.Or(err, encodingErr, auth.GetGrant(request.Context()).AuthorizeTopic(read.Filter.Topic), h.checkHistory(response, query, read.From)); err != nil {
 		return err
 	}
+	startsAtLogStart := !query.Has("from") && request.Header.Get("Last-Event-ID") == ""
+	if !startsAtLogStart {
+		if err := h.checkTailStart(request.Context(), read); err != nil {
+			return err
+		}
+	}
 	response.Header().Set("Content-Type", "text/event-stream")
 	response.Header().Set("Cache-Control", "no-store, no-transform")
 	// By default nginx forwards a response only once its buffer is full.
@@ -41,12 +47,17 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 	defer context.AfterFunc(h.serving, cancel)()
 	pages := h.newPageReader(ctx, jsonFormat)
 	recheckHistory := sync.OnceValue(func() error { return h.checkHistory(response, query, read.From) })
-	err = h.runTail(ctx, pages, read, func(page service.Page) error {
+	deliver := func(page service.Page) error {
 		if err := recheckHistory(); err != nil {
 			return err
 		}
+		startsAtLogStart = startsAtLogStart && page.From == page.NextOffset
 		return writeTailPage(response, pages, page, encoding)
-	})
+	}
+	err = h.runTail(ctx, pages, read, deliver)
+	for first := read; startsAtLogStart && continueAtLogStart(&first, err); {
+		err = h.runTail(ctx, pages, first, deliver)
+	}
 	if err == nil {
 		return nil
 	}

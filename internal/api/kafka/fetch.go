@@ -92,6 +92,8 @@ func (c *connection) answerFetch(ctx context.Context, received *request, query f
 	for i, current := range query.streams {
 		result, topic := results[i], current.partition.topic
 		if current.isOutOfRange {
+			// Without the start, a consumer on a follower takes its offset to be beyond the end.
+			result.LogStartOffset = int64(current.ends.getStartOffset(current.partition.index))
 			result.ErrorCode = received.reportError(readErrors, kerr.OffsetOutOfRange)
 			continue
 		}
@@ -111,7 +113,7 @@ func (c *connection) answerFetch(ctx context.Context, received *request, query f
 	for i, current := range query.streams {
 		if result := results[i]; !current.isOutOfRange {
 			result.HighWatermark = int64(c.findHighWatermark(ctx, current))
-			result.LogStartOffset, result.LastStableOffset = int64(current.partition.topic.FirstOffset), result.HighWatermark
+			result.LogStartOffset, result.LastStableOffset = int64(current.ends.getStartOffset(current.partition.index)), result.HighWatermark
 		}
 	}
 	c.fetcher.prepareNextFetch(ctx, query)

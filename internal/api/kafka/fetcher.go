@@ -3,6 +3,7 @@ package kafkaapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/api/metrics"
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/read/readbudget"
 )
@@ -96,6 +98,7 @@ func (f *fetcher) fillStreams(ctx context.Context, query fetchQuery) error {
 		counted := current.ends.counted.Load()
 		return counted.LogEnd < f.endOffset && (query.hasSeek || counted.callTime.Before(oldestCallTime))
 	})
+	skipTrimmedRanges(query.streams)
 	hasAnswer := func() bool { return slices.ContainsFunc(query.streams, (*stream).hasAnswer) }
 	for !hasAnswer() {
 		if f.countBufferedBytes() > maxPageBytes {
@@ -106,7 +109,9 @@ func (f *fetcher) fillStreams(ctx context.Context, query fetchQuery) error {
 		if isCurrent {
 			scan = f.scanNow(ctx, query, waitEnd)
 		}
-		if scan.err != nil {
+		if f.recoverFromTrim(ctx, query.streams, scan.err) {
+			continue
+		} else if scan.err != nil {
 			return scan.err
 		}
 		f.applyScan(scan)
@@ -139,7 +144,9 @@ func (f *fetcher) updateEndOffset(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
 	page, err := f.reader.Read(ctx, service.ReadRequest{From: max(f.endOffset, 1) - 1, Limit: 1, OmitsEvents: true, Consistency: service.ConsistencyFollower, MinEndOffset: f.endOffset})
-	f.endOffset = max(f.endOffset, page.EndOffset)
+	if f.endOffset = max(f.endOffset, page.EndOffset); errors.Is(err, problem.Trimmed) {
+		return nil // The scan of the streams has checked their own offsets.
+	}
 	return err
 }
 

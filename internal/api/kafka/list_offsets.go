@@ -23,7 +23,7 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 	ctx, cancel := context.WithTimeout(ctx, offsetQueryTimeout)
 	defer cancel()
 	response, filter, searchesByTime := kmsg.NewPtrListOffsetsResponse(), c.newPartitionFilter(received), map[int64]*timeSearch{}
-	latestResults := map[partition]*offsetResult{}
+	earliestResults, latestResults := map[partition]*offsetResult{}, map[partition]*offsetResult{}
 	for _, topic := range body.Topics {
 		results := make([]offsetResult, len(topic.Partitions))
 		for i, requested := range topic.Partitions {
@@ -36,7 +36,7 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 			switch unixMilli := requested.Timestamp; {
 			case err != nil:
 			case unixMilli == earliestTimestamp:
-				result.Offset = int64(selected.topic.FirstOffset)
+				earliestResults[selected] = result
 			case unixMilli == latestTimestamp:
 				latestResults[selected] = result
 			case unixMilli < 0:
@@ -49,6 +49,7 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 		}
 		response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: results})
 	}
+	c.findEarliestOffsets(ctx, earliestResults)
 	c.findLatestOffsets(ctx, received, latestResults)
 	var err error
 	deadline := time.Now().Add(maxSearchDuration)

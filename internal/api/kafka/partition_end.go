@@ -86,6 +86,7 @@ func (t *topicEnds) getKnownEnd(index event.Partition) knownEnd {
 			known.offset, known.searchEnd = max(searchedOffset, getMinEndOffset(t.topic, counted.CountedFrom)), counted.CountedFrom
 		}
 	}
+	known.offset = max(known.offset, counted.GetStartOffset(index))
 	return known
 }
 
@@ -95,5 +96,6 @@ func (s *server) findEndOffset(ctx context.Context, ends *topicEnds, index event
 	if known.searchEnd == 0 {
 		return known.offset, nil
 	}
-	return s.searchEndOffset(ctx, ends, index, known.searchEnd)
+	searchedOffset, err := s.searchEndOffset(ctx, ends, index, known.searchEnd)
+	return max(searchedOffset, ends.getStartOffset(index)), err
 }

@@ -33,7 +33,10 @@ func (s *server) scanRecords(ctx context.Context, memory *budget.Budget, from, e
 	defer stop()
 	for from < end && ctx.Err() == nil {
 		page, err := read(ctx, service.ReadRequest{From: from, Limit: int(min(end-from, replayPageEvents)), Consistency: service.ConsistencyFollower, MinEndOffset: end})
-		if err != nil {
+		if startOffset, isTrimmed := service.GetStartOffset(err); isTrimmed {
+			from = startOffset
+			continue
+		} else if err != nil {
 			return err
 		}
 		for record, err := range page.IterateMatches(filter) {

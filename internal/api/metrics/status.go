@@ -62,6 +62,7 @@ func (w gaugeWriter) writeStatus(status service.Status) {
 	}
 	w.writeFlag("quorlog_is_leader", "1 on the leader.", status.State == service.StateLeader)
 	w.writeGauge("quorlog_term", "The highest term that this member knows.", float64(status.Term), nil)
+	w.writeGauge("quorlog_start_offset", "The first offset that no trim has removed.", float64(status.StartOffset), nil)
 	w.writeGauge("quorlog_end_offset", "The end of this member's committed log.", float64(status.EndOffset), nil)
 	w.writeGauge("quorlog_warnings", "The number of warnings in this member's status.", float64(len(status.Warnings)), nil)
 	if progress := status.CatchUp; progress != nil {

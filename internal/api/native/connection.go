@@ -90,7 +90,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	case clientproto.KindAppend:
 		c.startAppend(request.ID, request.Append, request.ChainPosition, arrivalTime.Add(request.Timeout))
 	case clientproto.KindRead, clientproto.KindTail, clientproto.KindFind, clientproto.KindElections, clientproto.KindTransfer, clientproto.KindAttest,
-		clientproto.KindClusterCommand, clientproto.KindAssignVoter, clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics,
+		clientproto.KindClusterCommand, clientproto.KindTrim, clientproto.KindAssignVoter, clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics,
 		clientproto.KindListSettings, clientproto.KindSetSetting,
 		clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		if c.queries == nil {
@@ -146,6 +146,7 @@ func (c *connection) startAppend(id clientproto.CorrelationID, request event.App
 	c.pendingAppendCount++
 	c.mutex.Unlock()
 	request.ConnectionID = c.id
+	c.omitTrimmedPredecessor(&request, link)
 	chain.DetachIfDependent(&request, link)
 	chain.Append(c.server.backend.Appender, request, link, deadline, func(receipt event.Receipt, err error) {
 		c.finishAppend(id, receipt, err)

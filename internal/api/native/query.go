@@ -56,6 +56,8 @@ func (r *queryRunner) startQuery(request clientproto.Request) {
 		serve = r.serveTransfer
 	case clientproto.KindAssignVoter:
 		serve = r.serveAssignment
+	case clientproto.KindTrim:
+		serve = r.serveTrim
 	case clientproto.KindAttest:
 		serve = r.serveAttestation
 	case clientproto.KindClusterCommand:
@@ -149,7 +151,7 @@ func (r *queryRunner) serveRead(request *clientproto.Request) error {
 	defer r.pages.Release()
 	page, err := r.readPermittedPage(ctx, request.Read)
 	if err != nil {
-		return err
+		return r.convertHistoryCheckError(request.Read, err)
 	}
 	page, _ = clientproto.SplitPageForVersion(page, r.conn.Version())
 	return r.sendPage(request.ID, page)

@@ -28,6 +28,7 @@ const (
 	NoQuorum           Code = "no_quorum"
 	Lagging            Code = "lagging"
 	StorageFull        Code = "storage_full"
+	Trimmed            Code = "trimmed"
 	Superseded         Code = "superseded"
 	VersionConflict    Code = "version_conflict"
 	// StaleTicket never reaches a user: the holder of an event.IdempotencyToken retries with a new one.

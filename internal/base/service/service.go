@@ -30,6 +30,9 @@ type Backend struct {
 	ClusterCommander
 	LeadershipTransferrer
 	VoterAssigner
+	Trimmer
+	// GetLogStart, unless nil, returns the last trimmed batch that this member knows of. It does not block.
+	GetLogStart  func() event.LogPosition
 	HistoryGuard HistoryGuard
 	Resources    *budget.Resources
 	// Drain may be nil.

@@ -47,6 +47,8 @@ type Status struct {
 	Leader    *string      `json:"leader"`
 	Term      event.Term   `json:"term"`
 	EndOffset event.Offset `json:"end_offset"`
+	// StartOffset is the first offset that no trim has removed.
+	StartOffset event.Offset `json:"start_offset"`
 	// HasQuorum is true while the member knows a leader whose commits are not stalled.
 	HasQuorum bool `json:"has_quorum"`
 	// IsCommitStalled is as in Leadership.

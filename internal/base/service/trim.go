@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
 // TrimRequest removes a prefix of the log. Exactly one of BeforeOffset and BeforeTime is set.
@@ -41,4 +42,18 @@ type PassedCursor struct {
 type Trimmer interface {
 	// TrimLog can be repeated: a request at or before the start of the log removes nothing.
 	TrimLog(ctx context.Context, request TrimRequest) (TrimResult, error)
+}
+
+// GetStartOffset returns the first offset of the log as this member knows it, which may be stale.
+func (b *Backend) GetStartOffset() event.Offset {
+	if b.GetLogStart == nil {
+		return 0
+	}
+	return b.GetLogStart().EndOffset
+}
+
+// GetStartOffset is problem.GetStartOffset.
+func GetStartOffset(err error) (_ event.Offset, isTrimmed bool) {
+	startOffset, isTrimmed := problem.GetStartOffset(err)
+	return event.Offset(startOffset), isTrimmed
 }

@@ -66,6 +66,9 @@ const (
 // KindCheckKafkaConsumer needs wire version 4, and is sent only by members. It is answered with KindDocument: bool.
 const KindCheckKafkaConsumer transport.Kind = 40
 
+// KindTrim needs wire version 4, and is answered with KindDocument: service.TrimResult.
+const KindTrim transport.Kind = 44
+
 // IsTopicRequest reports whether kind is one of those.
 func IsTopicRequest(kind transport.Kind) bool {
 	return KindCreateTopic <= kind && kind <= KindListTopics

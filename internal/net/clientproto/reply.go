@@ -52,7 +52,7 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 	case KindDocument:
 		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover ||
 			requestKind >= KindTicket && requestKind <= KindWriteCursor || IsTopicRequest(requestKind) ||
-			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer || requestKind == KindAssignVoter ||
+			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer || requestKind == KindAssignVoter || requestKind == KindTrim ||
 			requestKind == KindListSettings || requestKind == KindSetSetting ||
 			requestKind == KindCheckKafkaConsumer
 	case KindDone:

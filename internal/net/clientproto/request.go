@@ -25,6 +25,7 @@ import (
 //	KindFind    request ID bytes | [expected offset plus 1, uvarint]
 //	KindAttest  attestation bytes
 //	KindClusterCommand  service.ClusterCommand, JSON bytes
+//	KindTrim    service.TrimRequest, JSON bytes
 //	KindCheckKafkaConsumer  routing key u64
 //	KindTransfer  successor bytes
 //	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
@@ -66,6 +67,8 @@ type Request struct {
 	Setting *service.Setting
 	// RoutingKey is the subject of KindCheckKafkaConsumer.
 	RoutingKey uint64
+	// Trim is set for KindTrim.
+	Trim *service.TrimRequest
 	// ClusterCommand is set for KindClusterCommand.
 	ClusterCommand *service.ClusterCommand
 }
@@ -109,7 +112,9 @@ func (r *Request) Encode(buffer []byte) []byte {
 	case KindTransfer:
 		encoder.PutString(r.Successor)
 	case KindClusterCommand:
-		encodeClusterCommand(&encoder, r.ClusterCommand)
+		encodeJSON(&encoder, r.ClusterCommand)
+	case KindTrim:
+		encodeJSON(&encoder, r.Trim)
 	case KindAttest:
 		encoder.PutString(string(r.Attestation))
 	}
@@ -156,7 +161,9 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	case KindTransfer:
 		request.Successor = decoder.ReadString()
 	case KindClusterCommand:
-		request.ClusterCommand = decodeClusterCommand(decoder)
+		request.ClusterCommand = decodeJSON[service.ClusterCommand](decoder, "cluster command")
+	case KindTrim:
+		request.Trim = decodeJSON[service.TrimRequest](decoder, "trim")
 	case KindAttest:
 		request.Attestation = service.Attestation(decoder.ReadString())
 		if request.Attestation != service.AttestNotRestored {

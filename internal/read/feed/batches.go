@@ -97,6 +97,9 @@ func (l *Log) readQuery(ctx context.Context, request fetchRequest, retryTimeout 
 		if attemptError == nil {
 			return batches, nil
 		}
+		if err := l.checkRetained(request.Start); err != nil {
+			return nil, err
+		}
 		if err = keepArchiveFailure(err, attemptError); time.Since(startTime) >= retryTimeout {
 			return nil, err
 		}

@@ -37,6 +37,8 @@ type Config struct {
 	// Dialer's Identity names this member. Sources must have its cluster ID.
 	Dialer    transport.Dialer
 	Confirmer service.CommitConfirmer
+	// GetStart, unless nil, returns the last trimmed batch. It covers what the leader knew at the latest result of Confirmer.
+	GetStart func() event.LogPosition
 	// GetLeadership, GetLeaderHash and ListEndpoints are called with no lock of the Log held.
 	GetLeadership func() service.Leadership
 	GetLeaderHash func() uint64
@@ -73,6 +75,8 @@ type Log struct {
 	// storedEventBytes is the mean of the latest page. It sizes the next page's first query.
 	storedEventBytes atomic.Int64
 
+	// proposedTrim is the latest trim record that has arrived, or nil.
+	proposedTrim atomic.Pointer[proposedTrim]
 	// childCount counts the feeds that this member sends, without watches.
 	childCount atomic.Int32
 
@@ -171,6 +175,7 @@ func (l *Log) CheckDivergence() error {
 }
 
 func (l *Log) appendBatches(batches []event.Batch) (err error) {
+	l.observeTrimRecords(batches)
 	l.sendGate.observeCommit(feedplan.CountBytes(batches))
 	isFetchTrafficNegligible := l.sendGate.isTrafficNegligible() && l.fetcher.gate.isTrafficNegligible()
 	l.updateView(func(now clock.Instant) {

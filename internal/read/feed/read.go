@@ -32,6 +32,9 @@ func (l *Log) Read(ctx context.Context, request service.ReadRequest) (service.Pa
 	if err == nil && !request.Since.IsZero() {
 		from, logPosition, err = read.resolveTimestamp(ctx, logPosition)
 	}
+	if err == nil {
+		err = l.checkReadStart(ctx, from)
+	}
 	if err != nil {
 		return service.Page{}, err
 	}
@@ -128,15 +131,28 @@ func (r *pendingRead) resolveTimestamp(ctx context.Context, logPosition event.Lo
 	if !r.Start.IsReachedBy(logPosition) {
 		return logPosition.EndOffset, logPosition, nil
 	}
-	batches, err := r.log.readForReader(ctx, fetchRequest{Query: feedplan.NewQuery(r.Start, 1)}, feedplan.IsolationTimeout)
-	if err != nil {
+	from, err := r.log.findFirstOffset(ctx, r.Start)
+	if startOffset, isTrimmed := service.GetStartOffset(err); isTrimmed {
+		from = startOffset
+	} else if err != nil {
 		return 0, logPosition, r.log.convertReadError(err)
 	}
 	// That batch and its successors may have no events, so the read rules apply again.
-	from := batches[0].FirstOffset()
 	r.Start = feedplan.AtOffset(from)
 	logPosition, err = r.awaitAnswer(ctx)
 	return from, logPosition, err
+}
+
+// findFirstOffset returns the first offset of the committed batch at position.
+func (l *Log) findFirstOffset(ctx context.Context, position feedplan.Position) (event.Offset, error) {
+	if err := l.checkRetained(position); err != nil {
+		return 0, err
+	}
+	batches, err := l.readForReader(ctx, fetchRequest{Query: feedplan.NewQuery(position, 1)}, feedplan.IsolationTimeout)
+	if err != nil {
+		return 0, err
+	}
+	return batches[0].FirstOffset(), l.checkReadStart(ctx, batches[0].FirstOffset())
 }
 
 func (r *pendingRead) newLagError(logPosition event.LogPosition) error {
@@ -155,6 +171,9 @@ func (r *pendingRead) newConfirmationError(cause error) error {
 }
 
 func (l *Log) convertReadError(err error) error {
+	if errors.Is(err, problem.Trimmed) {
+		return err
+	}
 	l.logHistoryMismatch(err)
 	if errors.Is(err, errArchiveFailed) && !errors.Is(err, feedplan.ErrHistoryMismatch) {
 		return problem.NewArchiveFailure(problem.Convert(err, problem.Lagging).Detail)

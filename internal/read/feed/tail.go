@@ -2,9 +2,11 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
@@ -45,6 +47,13 @@ func (l *Log) Tail(ctx context.Context, from event.Offset, deliver func(service.
 // advancePosition delivers what is available, or waits for the next change.
 func (r *tailReader) advancePosition(ctx context.Context) error {
 	query := feedplan.NewQuery(feedplan.AtOffset(r.next), feedplan.ChunkBytes)
+	if err := r.log.checkReadStart(ctx, r.next); err != nil {
+		return err
+	}
+	// A trim may have removed only batches without events after r.last.
+	if start := r.log.GetStart(); r.last.Index < start.Index && r.next == start.EndOffset {
+		r.last = start
+	}
 	if r.last.Index > 0 {
 		query.Start = feedplan.AtIndex(r.last.Index + 1)
 	}
@@ -61,7 +70,8 @@ func (r *tailReader) advancePosition(ctx context.Context) error {
 	default:
 		return r.awaitChange(ctx, memory.changed, idlePageInterval-time.Since(r.deliveryTime))
 	}
-	if err != nil {
+	// The next call decides whether a trim concerns this reader.
+	if err != nil && (r.deliveryError != nil || !errors.Is(err, problem.Trimmed)) {
 		return r.log.convertReadError(err)
 	}
 	return nil
@@ -92,6 +102,9 @@ func (r *tailReader) replayColdBatches(ctx context.Context, query feedplan.Query
 }
 
 func (r *tailReader) deliverBatches(batches []event.Batch) error {
+	if err := r.log.checkRetained(feedplan.AtOffset(r.next)); err != nil {
+		return err
+	}
 	if r.last.Index > 0 {
 		if err := feedplan.CheckContinuity(r.last, batches[0]); err != nil {
 			return err

@@ -31,6 +31,7 @@ type backfill struct {
 func (b *backfill) fillGaps(ctx context.Context) error {
 	for ctx.Err() == nil {
 		startTime := time.Now()
+		b.discardTrimmedParts()
 		maps.DeleteFunc(b.retryTimes, func(_ offsetRange, retryTime time.Time) bool { return startTime.After(retryTime) })
 		var attempted offsetRange
 		var err error
@@ -69,9 +70,9 @@ func (b *backfill) findUnverifiedRun() *run {
 func (b *backfill) findGap() (gap offsetRange, exists bool) {
 	parts := b.listParts(func(*run) bool { return true })
 	for i, next := range slices.Backward(parts) {
-		var start event.Offset
+		start := b.log.GetStart().EndOffset
 		if i > 0 {
-			start = parts[i-1].getEnd()
+			start = max(start, parts[i-1].getEnd())
 		}
 		for end := next.first; end > start; end = gap.first {
 			if gap = b.findRange(0, end-1); b.retryTimes[gap].IsZero() {
@@ -134,7 +135,10 @@ func (x *Index) fillGap(ctx context.Context, gap offsetRange) error {
 	if err := x.fillTable(ctx, scanned); err != nil {
 		return err
 	}
-	x.scannedEventCount.Add(1 << gap.bits)
+	if x.scannedEventCount.Add(1 << gap.bits); scanned.isPartial.Load() {
+		x.addTable(scanned)
+		return nil
+	}
 	if err := x.flushTable(ctx, scanned); err != nil {
 		return fmt.Errorf("%w: %w", errNotWritten, err)
 	}

@@ -151,8 +151,9 @@ func (x *Index) FindCandidates(ctx context.Context, key []byte, from event.Offse
 // GetStatus describes the index, and lists the conditions that need an operator. It does no I/O.
 func (x *Index) GetStatus() (*service.KeyIndexStatus, []string) {
 	status := &service.KeyIndexStatus{DiskBytes: x.store.countLocalBytes(), ScannedEventCount: x.scannedEventCount.Load()}
+	startOffset := x.log.GetStart().EndOffset
 	for _, listed := range x.listVerifiedParts() {
-		status.MissingEventCount += uint64(listed.first - status.EndOffset)
+		status.MissingEventCount += uint64(max(listed.first, startOffset) - max(status.EndOffset, startOffset))
 		if listed.table != nil {
 			status.EndOffset = listed.table.getIndexedEnd()
 			continue

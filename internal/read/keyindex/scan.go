@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -40,6 +41,9 @@ func (x *Index) followLog(ctx context.Context, live *table) {
 		live = newTable(next)
 		x.addTable(live)
 		flush.Go(func() {
+			if previous.isPartial.Load() && previous.isComplete() {
+				return // discardTrimmedParts removes it.
+			}
 			defer x.removeTable(previous)
 			if notify.Sleep(ctx, rand.N(min(fillDuration/flushDelayDivisor, maxFlushDelay)+1)); previous.isComplete() {
 				_ = x.flushTable(ctx, previous) // A failure leaves a gap too, which fillGaps repairs or reports.
@@ -67,7 +71,12 @@ func (x *Index) fillTable(ctx context.Context, filled *table) error {
 		}
 		return nil
 	})
-	if errors.Is(err, errTableComplete) {
+	if startOffset, isTrimmed := service.GetStartOffset(err); isTrimmed {
+		if filled.skipTo(startOffset); !filled.isComplete() {
+			return x.fillTable(ctx, filled)
+		}
+		return nil
+	} else if errors.Is(err, errTableComplete) {
 		return nil
 	}
 	return err
@@ -84,7 +93,7 @@ func (x *Index) flushTable(ctx context.Context, complete *table) error {
 	})
 }
 
-// listTables returns the live table last, and before it the one that is being written, if any.
+// listTables returns the live table last, and before it any partial one and the one that is being written.
 func (x *Index) listTables() []*table {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -95,6 +104,7 @@ func (x *Index) addTable(added *table) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.tables = append(x.tables, added)
+	slices.SortFunc(x.tables, func(a, b *table) int { return cmp.Compare(a.first, b.first) })
 }
 
 func (x *Index) removeTable(removed *table) {

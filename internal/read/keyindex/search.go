@@ -80,6 +80,10 @@ func (x *Index) searchParts(ctx context.Context, request query) result {
 	found := result{end: request.start.offset}
 	for x.extendResult(ctx, request, &found) {
 	}
+	// The caller may not know of the trim yet, and must not take the lack of its entries for a lack of events.
+	if request.start.offset < x.log.GetStart().EndOffset {
+		return result{end: request.start.offset}
+	}
 	return found
 }
 

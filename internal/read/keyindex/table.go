@@ -3,6 +3,7 @@ package keyindex
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 )
@@ -14,6 +15,9 @@ type packedEntry uint64
 type table struct {
 	offsetRange
 	decoder event.RecordDecoder
+	// isPartial means that a trim removed the first events before they were added. Another cluster may still have those,
+	// and shares runs with this one, so such a table never becomes a run.
+	isPartial atomic.Bool
 
 	// mutex guards the fields below. The adding goroutine reads them without it.
 	mutex sync.RWMutex

@@ -39,7 +39,10 @@ func (r sinceReader) findStart(ctx context.Context, end event.Offset, since even
 	low, high := event.Offset(0), end
 	for step := event.Offset(1); low < high; step = min(2*step, end) {
 		batch, err := r.readBatchTime(ctx, high-min(step, (high-low+1)/2))
-		if err != nil {
+		if startOffset, isTrimmed := service.GetStartOffset(err); isTrimmed {
+			low, high = startOffset, max(high, startOffset)
+			continue
+		} else if err != nil {
 			return 0, err
 		}
 		if batch.LatestTime < since {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -103,7 +104,9 @@ func (r untilReader) truncateOmittedRange(ctx context.Context, page service.Page
 	// A search by time that finds no event would need a leader, so the page's last event is read first.
 	request := service.ReadRequest{From: page.NextOffset - 1, Limit: 1, Consistency: service.ConsistencyFollower, MinEndOffset: page.NextOffset}
 	last, err := r.log.Read(ctx, request)
-	if err != nil || r.isBeforeUntil(last) {
+	if errors.Is(err, problem.Trimmed) {
+		return page, nil // The page ends at the start of the log, before which no reader continues.
+	} else if err != nil || r.isBeforeUntil(last) {
 		return page, err
 	}
 	request.From, request.Since, request.OmitsEvents = 0, r.until, true

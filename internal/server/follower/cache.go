@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/read/feed"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
@@ -54,7 +55,8 @@ func (s *cacheStore) openVerifiedCache(ctx context.Context, log *feed.Log, clust
 	if err == nil {
 		err = checkCacheLogPosition(ctx, log, s.LogPosition())
 	}
-	if ctx.Err() != nil || !errors.Is(err, segment.ErrForeignCache) && !errors.Is(err, feedplan.ErrHistoryMismatch) {
+	isForeign := errors.Is(err, segment.ErrForeignCache) || errors.Is(err, feedplan.ErrHistoryMismatch) || errors.Is(err, problem.Trimmed)
+	if ctx.Err() != nil || !isForeign {
 		return err
 	}
 	s.logger.Warn("discarding a cache that is not part of the cluster's log", "directory", s.directory, "error", err)
@@ -98,8 +100,12 @@ func (s *cacheStore) copyBatches(ctx context.Context, log *feed.Log) error {
 	var skipEndTime, warningTime time.Time
 	for next := s.LogPosition().Index + 1; ctx.Err() == nil; {
 		log.SetStoredIndex(s.LogPosition().Index)
-		batches, err := log.ReadRecentBatches(ctx, next, maxWriteBytes)
-		if err != nil {
+		_ = s.RemovePrefix(log.GetStart()) // The next iteration repeats a failed removal.
+		readCtx, cancel := context.WithTimeout(ctx, idleInterval)
+		batches, err := log.ReadRecentBatches(readCtx, next, maxWriteBytes)
+		if cancel(); errors.Is(err, context.DeadlineExceeded) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		next = feedplan.GetLastLogPosition(batches).Index + 1

@@ -7,6 +7,8 @@ const (
 	// writeInterval lets small batches share a write of up to maxWriteBytes.
 	writeInterval = 10 * time.Millisecond
 	maxWriteBytes = 1 << 20
+	// idleInterval is how often the cache of an idle log looks for trimmed segments.
+	idleInterval = time.Second
 	// A write that takes slowWriteDuration shows a saturated disk, which voters may share.
 	slowWriteDuration = 100 * time.Millisecond
 	// minFreeBytes is left to a voter on the same disk.

@@ -39,6 +39,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	backend.ReplicaReporter = &replicaReporter{host: h, inspector: backend.Inspector}
 	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
 	backend.VoterAssigner = cmp.Or[service.VoterAssigner](role.Assigner, &adapter)
+	backend.Trimmer, backend.GetLogStart = cmp.Or[service.Trimmer](role.Trimmer, &adapter), h.Uplink.GetLogStart
 	backend.ClusterCommander = cmp.Or[service.ClusterCommander](role.ClusterCommander, &adapter)
 	if h.Config.Role == service.RoleFollower {
 		backend.Appender = adapter
@@ -99,6 +100,10 @@ func (a roleAdapter) TransferLeadership(context.Context, string) (string, error)
 
 func (a roleAdapter) AssignVoter(context.Context, service.AssignRequest) (service.AssignProgress, error) {
 	return service.AssignProgress{}, problem.Errorf(problem.InvalidRequest, "%s is a %s; send the assignment to a voter", a.host.Config.Name, a.host.Config.Role)
+}
+
+func (a roleAdapter) TrimLog(context.Context, service.TrimRequest) (service.TrimResult, error) {
+	return service.TrimResult{}, problem.Errorf(problem.InvalidRequest, "%s is a %s; send the trim to a voter", a.host.Config.Name, a.host.Config.Role)
 }
 
 func (a roleAdapter) RunClusterCommand(context.Context, service.ClusterCommand) error {

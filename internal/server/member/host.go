@@ -162,7 +162,7 @@ func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
 func (h *Host) NewFeed(store feed.Store, committed event.LogPosition) *feed.Log {
 	h.log = feed.New(feed.Config{
 		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.Memory.TailBytes, ColdBatchBytes: int(h.Config.Memory.ColdBatchBytes), Dialer: h.Dialer,
-		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, GetLeaderHash: h.Uplink.GetLeaderHash,
+		GetStart: h.Uplink.GetLogStart, Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, GetLeaderHash: h.Uplink.GetLeaderHash,
 		ListEndpoints: h.listDialedEndpoints, Placement: h.Membership, Scheduler: h.Scheduler, Logger: h.Config.Logger,
 	})
 	h.Uplink.SetLog(h.log)
@@ -204,6 +204,7 @@ func (h *Host) GetBaseStatus() service.Status {
 		Zone: h.Config.Zone, EndOffset: h.Uplink.GetEndOffset(), WaitingFor: []string{}, Origin: h.Uplink.GetOrigin(), Warnings: h.listHistoryWarnings(),
 	}
 	status.SetLeadership(leadership)
+	status.StartOffset = h.Uplink.GetLogStart().EndOffset
 	if status.Role != service.RoleVoter {
 		status.Voters, status.Assignments = h.Uplink.ListVoters(), h.Uplink.ListAssignments()
 	}

@@ -34,8 +34,9 @@ type Role struct {
 	ClusterCommander service.ClusterCommander
 	// Transferrer is nil except on voters.
 	Transferrer service.LeadershipTransferrer
-	// Assigner is nil except on voters.
+	// Assigner and Trimmer are nil except on voters.
 	Assigner service.VoterAssigner
+	Trimmer  service.Trimmer
 	// ListElectionEvents is nil except on voters.
 	ListElectionEvents func() []service.ElectionEvent
 	// Handlers serve the role's channels. The Host adds those of clients and gossip.

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/read/keyindex"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 	"github.com/quorlog/quorlog/internal/server/member"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 	"github.com/quorlog/quorlog/internal/storage/segment"
 )
@@ -29,6 +30,10 @@ type tieredLog struct {
 	consensus *consensus
 	// archiver is nil without --archive.
 	archiver *archive.Archiver
+	// trim is the latest one that this voter has compared with its committed log, or nil.
+	trim atomic.Pointer[logstate.Trim]
+	// retentionWarning, unless nil, is why the latest trim of this leader's retention was incomplete.
+	retentionWarning atomic.Pointer[string]
 	// isPullSuspended is true while a checkpoint is to replace the batches that this voter lacks.
 	isPullSuspended atomic.Bool
 	// releaseFailure, unless nil, is why retained segments stay on the disk.
@@ -45,15 +50,15 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus) (*ti
 	objects, err := objectstore.Open(options.Config)
 	t.archiver = archive.NewArchiver(archive.Config{
 		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.mesh.initialNames, Scheduler: host.Scheduler, Logger: c.logger,
-		IsAccepted: c.isVerified,
+		IsAccepted: c.isVerified, GetLogStart: t.getLogStart,
 	})
 	return t, err
 }
 
 // runArchiver calls fail if a write to the disk fails. A hung archive mount can keep it from returning.
 func (t *tieredLog) runArchiver(ctx context.Context, fail func(error)) {
+	go t.releaseSegments(ctx)
 	if t.archiver != nil {
-		go t.releaseSegments(ctx)
 		if err := t.archiver.Run(ctx); err != nil {
 			fail(err)
 		}
@@ -69,6 +74,9 @@ func (t *tieredLog) addArchiveStatus(status *service.Status) {
 	}
 	if failure := t.releaseFailure.Load(); failure != nil {
 		warnings = append(warnings, (*failure).Error())
+	}
+	if warning := t.retentionWarning.Load(); warning != nil {
+		warnings = append(warnings, *warning)
 	}
 	status.Warnings = append(status.Warnings, warnings...)
 	if progress := t.checkpointProgress.Load(); progress != nil {

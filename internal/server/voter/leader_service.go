@@ -39,7 +39,12 @@ func (l leaderService) FindRequest(ctx context.Context, requestID string) (event
 // FindRequestAt implements service.OffsetFinder.
 func (l leaderService) FindRequestAt(ctx context.Context, requestID string, expectedOffset event.Offset) (event.Receipt, error) {
 	return l.runConfirmedLookup(ctx, func() (event.Receipt, error) {
-		return l.consensus.pipeline.FindRequestAt(ctx, requestID, expectedOffset)
+		receipt, err := l.consensus.pipeline.FindRequestAt(ctx, requestID, expectedOffset)
+		// A client compares its last receipt on each connection. After a trim of that append, the equal cluster ID stands for the comparison.
+		if expectedOffset < l.consensus.state.GetTrim().Last.EndOffset {
+			return event.Receipt{Offset: expectedOffset}, nil
+		}
+		return receipt, err
 	})
 }
 

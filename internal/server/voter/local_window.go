@@ -21,17 +21,29 @@ func (t *tieredLog) FindMissingPrefix() event.Index { return t.describeWindow().
 // isRemovalPending reports whether the batch at index is in missing segments that the archive covers.
 // Retention removes those, and they may span the whole archive, so a repair could fill the disk.
 func (t *tieredLog) isRemovalPending(index event.Index) bool {
-	record, _ := archive.DecodeRecord(t.ListState(archive.StateKey)) // An unreadable record covers nothing.
 	missingIndex := t.FindMissingPrefix()
-	return t.archiver != nil && index <= missingIndex && missingIndex <= record.GetLast().End.Index
+	return index <= missingIndex && missingIndex <= t.findRemovableIndex()
+}
+
+// findRemovableIndex returns the last batch that is archived, or in a cluster without an archive the last that is trimmed.
+func (t *tieredLog) findRemovableIndex() event.Index {
+	entries := t.ListState(archive.StateKey)
+	if record, _ := archive.DecodeRecord(entries); t.archiver != nil { // An unreadable record covers nothing.
+		return record.GetLast().End.Index
+	} else if len(entries) > 0 {
+		return 0
+	}
+	return t.getLogStart().Index
 }
 
 func (t *tieredLog) RemovePrefix(through event.Index) error { return t.store.RemovePrefix(through) }
 
 // confirmArchivedPrefix returns how far, up to limit, the stored batches may be removed. The status warns of a lower result.
 func (t *tieredLog) confirmArchivedPrefix(ctx context.Context, limit event.Index) event.Index {
-	if base := t.Base().Index; t.archiver == nil || limit <= base {
+	if base := t.Base().Index; limit <= base {
 		return base
+	} else if t.archiver == nil {
+		return max(base, min(limit, t.findRemovableIndex()))
 	}
 	confirmedIndex, _ := t.archiver.ConfirmPrefix(ctx, limit)
 	return confirmedIndex
@@ -40,13 +52,13 @@ func (t *tieredLog) confirmArchivedPrefix(ctx context.Context, limit event.Index
 func (t *tieredLog) describeWindow() archive.Window {
 	return archive.Window{
 		SegmentBases: t.ListSegmentBases(), Damage: t.ListUnreadableRanges(), SegmentBytes: t.store.GetSegmentBytes(),
-		MaxBytes: t.host.Config.Archive.GetWindowBytes(), FreeBytes: t.GetFreeBytes(),
+		MaxBytes: t.host.Config.Archive.GetWindowBytes(), FreeBytes: t.GetFreeBytes(), TrimmedIndex: t.getLogStart().Index,
 	}
 }
 
 func (t *tieredLog) isRemovalOverdue() bool {
-	record, _ := archive.DecodeRecord(t.ListState(archive.StateKey)) // An unreadable record covers nothing.
-	return t.archiver != nil && t.describeWindow().IsRemovalOverdue(record.GetLast().End.Index)
+	removableIndex := t.findRemovableIndex()
+	return removableIndex > 0 && t.describeWindow().IsRemovalOverdue(removableIndex)
 }
 
 // SelectPrefix also requests the checkpoints that would let a later call select more.
@@ -58,7 +70,7 @@ func (t *tieredLog) SelectPrefix(archivedIndex event.Index) event.Index {
 	if limit == 0 {
 		return 0
 	}
-	indexedIndex, recordedIndex := t.store.FindIndexedPrefix(), t.readDurableArchiveEnd()
+	indexedIndex, recordedIndex := t.store.FindIndexedPrefix(), t.readDurableRemovableIndex()
 	if indexedIndex < limit {
 		c.pipeline.FlushIndex()
 	}
@@ -84,12 +96,14 @@ func (s *storage) flushRebuiltIndex(ctx context.Context) error {
 	return nil
 }
 
-// readDurableArchiveEnd returns the end of the archive according to the checkpoint of the
+// readDurableRemovableIndex is findRemovableIndex according to the checkpoint of the
 // replicated state. The record follows that batch, so the checkpoint covers it too.
-func (t *tieredLog) readDurableArchiveEnd() event.Index {
+func (t *tieredLog) readDurableRemovableIndex() event.Index {
 	machine, err := t.consensus.state.ReadCheckpoint()
 	if err != nil {
 		return 0
+	} else if t.archiver == nil {
+		return machine.GetTrim().Last.Index
 	}
 	record, _ := archive.DecodeRecord(machine.List(archive.StateKey)) // An unreadable record covers nothing.
 	return record.GetLast().End.Index

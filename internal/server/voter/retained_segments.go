@@ -27,6 +27,11 @@ func (t *tieredLog) releaseSegments(ctx context.Context) {
 		var failures error
 		for _, retained := range voterstore.ListRetainedSegments(t.host.Config.DataDirectory) {
 			err := retained.RemoveSegments(func(after, through event.Index) error {
+				if t.archiver == nil && through > t.findRemovableIndex() {
+					return errNoArchive
+				} else if t.archiver == nil {
+					return nil
+				}
 				_, err := t.archiver.ConfirmRange(ctx, after, through, retained.ReadBatches)
 				return err
 			})

@@ -35,7 +35,7 @@ func (s *storage) run(ctx context.Context) {
 	defer s.recordSyncedIndex()
 	var group sync.WaitGroup
 	defer group.Wait()
-	for _, run := range []func(context.Context) error{s.applyWrites, s.reportHealth, s.repairDamage, s.scrubLog, s.maintainMarker, s.recordIdleLog, s.copyCheckpoints, s.freeFullDisk, s.flushRebuiltIndex, s.consensus.pipeline.Run, s.consensus.state.Run, s.consensus.trimQueues} {
+	for _, run := range []func(context.Context) error{s.applyWrites, s.reportHealth, s.repairDamage, s.scrubLog, s.maintainMarker, s.recordIdleLog, s.copyCheckpoints, s.freeFullDisk, s.removeTrimmedSegments, s.flushRebuiltIndex, s.consensus.pipeline.Run, s.consensus.state.Run, s.consensus.trimQueues} {
 		group.Go(func() {
 			if err := run(ctx); err != nil {
 				s.fail(fmt.Errorf("cannot use the data directory: %w; correct the cause and restart the voter, which then recovers from its peers", err))

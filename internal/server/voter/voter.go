@@ -126,6 +126,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	for _, run := range []func(context.Context){
 		c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.followLeaderZones, c.exchangeReadings,
 		c.runCatchUp, c.features.run, c.creation.logWait, c.followAssignments, c.assigner.run, c.forker.commitLineage,
+		c.tieredLog.followTrims, c.tieredLog.maintainLedger,
 	} {
 		defer member.StartComponent(run)()
 	}
@@ -137,6 +138,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
 		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
 		KeyIndex: keyindex.NewClient(c.log), AddCursorStatus: reporter.addCursorStatus, ClusterCommander: c.creation, Assigner: c.assigner,
+		Trimmer: c.tieredLog,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:        c.mesh.serveConn,
 			transport.ChannelLeaderProbe: leaderprobe.ServeConn,

@@ -79,6 +79,14 @@ func (w *wallClocks) measureSkew(logTime event.Timestamp) logclock.Skew {
 	return w.clock.MeasureSkew(clock.Now(), trustedTime, logTime)
 }
 
+// findAgreedTime is logclock.Clock.FindAgreedTime.
+func (w *wallClocks) findAgreedTime(logTime event.Timestamp) event.Timestamp {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	trustedTime, _ := w.readTrustedTimeLocked(logTime)
+	return w.clock.FindAgreedTime(clock.Now(), trustedTime, logTime)
+}
+
 func (w *wallClocks) listWarnings(logTime event.Timestamp) (warnings []string) {
 	skew := w.measureSkew(logTime)
 	for id, difference := range skew.Voters {

@@ -24,6 +24,8 @@ type definition struct {
 // definitions is sorted by name. The APIs, `quorlog config` and the dashboard list its entries.
 var definitions = []definition{
 	{LeaderZones, "", "The zones for the leader, in order of preference and separated by commas. Empty for any zone.", normalizeZones},
+	{Retention, retentionOff, "The age from which events are removed for good, such as 2557d, or off.", normalizeRetention},
+	{TrimGracePeriod, "7d", "How long the archive keeps the events that a trim has removed.", normalizePeriod},
 }
 
 // SplitZones returns the zones in a canonical value of LeaderZones.

@@ -89,3 +89,19 @@ func (l *Log) raiseLogPositionToBase(base event.LogPosition) {
 		l.lastIndex, l.damage = sparseIndex{end: boundary{logPosition: base}}, nil
 	}
 }
+
+// EstimateBytesBefore returns the size of the stored events before offset, if those of each segment are equally large.
+func (l *Log) EstimateBytesBefore(offset event.Offset) (byteCount int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for i, segment := range l.segments {
+		from, end, size := segment.previous.EndOffset, l.lastIndex.end.logPosition.EndOffset, l.lastIndex.end.position
+		if i+1 < len(l.segments) {
+			end, size = l.segments[i+1].previous.EndOffset, l.segmentBytes
+		}
+		if from < min(offset, end) {
+			byteCount += int64(float64(size) * float64(min(offset, end)-from) / float64(end-from))
+		}
+	}
+	return byteCount
+}

@@ -219,14 +219,21 @@ func (c *Cache) startSegment(segment descriptor, batches []event.Batch) (remaini
 // evictSegments removes the oldest segments until reservedBytes are free.
 func (c *Cache) evictSegments(reservedBytes int64) error {
 	for len(c.segments) > 0 && c.usedBytes+reservedBytes > c.maxBytes {
-		if err := c.removeSegment(c.segments[0]); err != nil {
+		if err := c.removeFirstSegment(); err != nil {
 			return err
 		}
-		c.usedBytes, c.segmentSizes = c.usedBytes-c.segmentSizes[0], c.segmentSizes[1:]
-		c.mutex.Lock()
-		c.segments = c.segments[1:]
-		c.mutex.Unlock()
 	}
+	return nil
+}
+
+func (c *Cache) removeFirstSegment() error {
+	if err := c.removeSegment(c.segments[0]); err != nil {
+		return err
+	}
+	c.usedBytes, c.segmentSizes = c.usedBytes-c.segmentSizes[0], c.segmentSizes[1:]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.segments = c.segments[1:]
 	return nil
 }
 
@@ -253,4 +260,14 @@ func (c *Cache) Close() error {
 	}
 	c.saveIndex(c.getLastSegment(), c.lastIndex)
 	return c.sealSegment()
+}
+
+// RemovePrefix removes the segments, other than the last, that have no batch after last. It must not overlap Append.
+func (c *Cache) RemovePrefix(last event.LogPosition) error {
+	for range countSegmentsThrough(c.segments, last) {
+		if err := c.removeFirstSegment(); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -15,7 +15,7 @@ var (
 )
 
 var protocolDirectories = []string{
-	"server/voter/node", "server/voter/logclock", "write/sequencer", "write/forward", "write/admission", "read/plan",
+	"server/voter/node", "server/voter/logclock", "write/sequencer", "write/forward", "write/admission", "read/plan", "archive/trimplan",
 	"detect/failover", "detect/pathcheck", "detect/slowleader", "detect/slowgateway", "detect/swim", "consensus/raft",
 }
 

@@ -67,6 +67,7 @@ func TestPlantedBugs(t *testing.T) {
 	})
 	checkPlantedGroupBugs(t)
 	checkPlantedRestoreBugs(t)
+	checkPlantedTrimBugs(t)
 	for _, bug := range plantedDriverBugs {
 		runWithMutant(t, bug.plantedBug, "e2e", func(t *testing.T, binaryPath string) {
 			if output := runMutant(t, binaryPath, "-test.run=^"+bug.testName+"$"); !hasFailedWithViolation(output) {

@@ -40,8 +40,9 @@ type Operation struct {
 type Outcome struct {
 	// Receipt answers KindAppend and KindFindRequest.
 	Receipt event.Receipt
-	// Commit answers KindConfirmCommit.
-	Commit event.LogPosition
+	// Commit answers KindConfirmCommit. LogStart, which comes with it, is the last trimmed batch or nil.
+	Commit   event.LogPosition
+	LogStart *event.LogPosition
 	// Document answers KindState.
 	Document string
 	// Problem is nil on success.

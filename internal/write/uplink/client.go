@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -46,6 +47,8 @@ type Client struct {
 	receiptKey    forward.ReceiptKey
 	votersChanged notify.Signal
 	confirmations confirmationRounds
+	// logStart is nil until the log is trimmed.
+	logStart atomic.Pointer[event.LogPosition]
 	// log is nil until SetLog.
 	log CommittedLog
 

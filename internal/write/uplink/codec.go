@@ -77,6 +77,8 @@ const (
 	outcomeCommit
 	outcomeProblem
 	outcomeDocument
+	// outcomeTrimmedCommit has the last trimmed batch after the commit. A trim needs feature level 4.
+	outcomeTrimmedCommit = 9
 	// outcomeHasTag is a flag on the other values.
 	outcomeHasTag = 1 << 7
 )
@@ -278,6 +280,10 @@ func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
 	case reply.Document != "":
 		encodeOutcomeHeader(encoder, outcomeDocument, reply.Tag)
 		encoder.PutString(reply.Document)
+	case reply.LogStart != nil:
+		encodeOutcomeHeader(encoder, outcomeTrimmedCommit, reply.Tag)
+		reply.Commit.Encode(encoder)
+		reply.LogStart.Encode(encoder)
 	case reply.Commit != event.LogPosition{}:
 		encodeOutcomeHeader(encoder, outcomeCommit, reply.Tag)
 		reply.Commit.Encode(encoder)
@@ -296,6 +302,8 @@ func decodeReply(payload []byte) (forward.Reply, error) {
 		reply.Receipt = event.DecodeReceipt(decoder)
 	case outcomeCommit:
 		reply.Commit = event.DecodeLogPosition(decoder)
+	case outcomeTrimmedCommit:
+		reply.Commit, reply.LogStart = event.DecodeLogPosition(decoder), new(event.DecodeLogPosition(decoder))
 	case outcomeDocument:
 		reply.Document = decoder.ReadString()
 	case outcomeProblem:

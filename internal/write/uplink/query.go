@@ -66,6 +66,11 @@ type confirmationRounds struct {
 
 // ConfirmCommit implements service.CommitConfirmer. A round waits at most service.DefaultTimeout.
 func (c *Client) ConfirmCommit(ctx context.Context) (event.LogPosition, error) {
+	outcome, err := c.joinConfirmationRound(ctx)
+	return outcome.Commit, err
+}
+
+func (c *Client) joinConfirmationRound(ctx context.Context) (forward.Outcome, error) {
 	rounds := &c.confirmations
 	rounds.mutex.Lock()
 	if rounds.next == nil {
@@ -77,8 +82,7 @@ func (c *Client) ConfirmCommit(ctx context.Context) (event.LogPosition, error) {
 	if !wasInFlight {
 		c.sendNextRound()
 	}
-	outcome, err := round.waitForOutcome(ctx)
-	return outcome.Commit, err
+	return round.waitForOutcome(ctx)
 }
 
 func (c *Client) sendNextRound() {
@@ -92,6 +96,9 @@ func (c *Client) sendNextRound() {
 	}
 	deadline := time.Now().Add(service.DefaultTimeout)
 	c.submitOperation(forward.Operation{Kind: forward.KindConfirmCommit}, deadline, outcomeCompletion(func(outcome forward.Outcome) {
+		if outcome.LogStart != nil {
+			c.ObserveLogStart(*outcome.LogStart)
+		}
 		round.complete(outcome)
 		c.sendNextRound()
 	}))

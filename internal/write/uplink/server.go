@@ -218,6 +218,7 @@ func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queri
 			outcome.Document = string(reply)
 		default:
 			outcome.Commit, err = s.config.Leader.ConfirmCommit(ctx)
+			outcome.LogStart = s.config.Client.logStart.Load()
 		}
 		outcome.Problem = convertError(err, problem.NoQuorum)
 		sendReply(conn, request.ID, outcome)

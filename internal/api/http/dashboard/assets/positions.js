@@ -24,6 +24,7 @@ export class PositionPanels {
   #replicas = new Table("replicas", [
     { heading: "Replica", getText: (replica) => replica.name },
     { heading: "State", getText: (replica) => replica.state ?? "unreachable", createContent: createState },
+    { heading: "Start offset", getText: (replica) => formatNumber(replica.start_offset) },
     { heading: "End offset", getText: (replica) => formatNumber(replica.end_offset) },
     { heading: "Lag, events", getText: (replica) => formatNumber(replica.lag) },
     { heading: "Catch-up", getText: formatCatchUp, createContent: createCatchUp },

@@ -55,8 +55,9 @@ async function* searchKey(key, scope) {
   // Without a leader, a member still serves the events that it has, and then fails to confirm the end of the log.
   const consistency = scope.source.leader ? "leader" : "follower";
   let lagBound = scope.source.leader ? {} : { min_end_offset: 0 };
+  // Without from, the first page begins at the start of the log, which a trim may have moved.
   for (let from = 0, eventCount = 0, isComplete = false; !isComplete; ) {
-    const page = await fetchPage(scope, { key, from, limit: lookupEventCount, consistency, ...lagBound });
+    const page = await fetchPage(scope, { key, ...(from && { from }), limit: lookupEventCount, consistency, ...lagBound });
     if (page.end_unconfirmed) lagBound = {};
     isComplete = !page.end_unconfirmed && (page.next_offset === from || page.next_offset >= page.end_offset);
     from = page.next_offset;

@@ -11,7 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-func (a *Archiver) runRetention(ctx context.Context) error {
+func (a *Archiver) runSegmentRemoval(ctx context.Context) error {
 	var probeTime time.Time
 	doublingCount := 0
 	// The first probe registers this voter, and so has no random delay.
@@ -50,9 +50,12 @@ func (a *Archiver) runRetention(ctx context.Context) error {
 // removeArchivedPrefix removes only what this voter has just verified in its own store. The record
 // alone does not suffice: it may be days old, and this voter's --archive may differ from the uploader's.
 func (a *Archiver) removeArchivedPrefix(ctx context.Context, record Record) (err error) {
+	if record.GetLast().Number == 0 {
+		return nil // An upload that began before the latest trim needs its batches.
+	}
 	limit := a.voter.SelectPrefix(record.GetLast().End.Index)
 	// Segments without an intact batch need no proof, and may span the whole archive.
-	checkedIndex := min(a.voter.FindMissingPrefix(), limit)
+	checkedIndex := min(max(a.voter.FindMissingPrefix(), a.getExpiredIndex(record.Catalog)), limit)
 	for a.voter.GetBase().Index < limit {
 		if checkedIndex = max(checkedIndex, a.voter.GetBase().Index); checkedIndex < limit {
 			checkedIndex, err = a.confirmObject(ctx, record.Catalog, checkedIndex, a.readLogRange)

@@ -94,7 +94,7 @@ func TestSeveralLostNewestObjectsAreWrittenAgain(t *testing.T) {
 				archiver := NewArchiver(Config{Store: store, Voter: voter, Logger: slog.New(slog.DiscardHandler)})
 				ctx, cancel := context.WithTimeout(t.Context(), 2*probeInterval)
 				defer cancel()
-				segmenttest.RequireNoError(t, archiver.runRetention(ctx))
+				segmenttest.RequireNoError(t, archiver.runSegmentRemoval(ctx))
 				err := NewReader(store, time.Minute).ScanObjects(t.Context(), catalog, getDamage)
 				if err != nil || voter.base.Index != removableIndex {
 					t.Errorf("after the loss of %d objects, the base is %d, expected %d, and a scan returns %v", lostCount, voter.base.Index, removableIndex, err)

@@ -1,0 +1,60 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+const maxTrimBodyBytes = 60 << 10
+
+func (h *handler) serveTrim(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	text, err := io.ReadAll(io.LimitReader(request.Body, maxTrimBodyBytes))
+	if err != nil {
+		return newBodyError(err)
+	}
+	var body service.TrimRequest
+	if err := json.Unmarshal(text, &body, json.RejectUnknownMembers(true)); err != nil {
+		return problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid; send {"before_offset": N} or {"before_time": "RFC 3339"}, `+
+			`and optionally "dry_run" and "pass_cursors", in at most %d bytes`, text, maxTrimBodyBytes)
+	}
+	ctx, cancel := newBackendContext(request)
+	defer cancel()
+	result, err := h.backend.TrimLog(ctx, body)
+	if err != nil {
+		return err
+	}
+	return h.writeDocument(response, request, result)
+}
+
+// continueAtLogStart moves a read that names no offset to the start of the log, if err states a later one.
+func continueAtLogStart(read *service.ReadRequest, err error) (isMoved bool) {
+	startOffset, isTrimmed := service.GetStartOffset(err)
+	if isMoved = isTrimmed && startOffset > read.From; isMoved {
+		read.From, read.Since = startOffset, time.Time{}
+	}
+	return isMoved
+}
+
+// checkTailStart refuses a tail of trimmed events with a status code, because a browser would repeat it for ever after a closed stream.
+func (h *handler) checkTailStart(ctx context.Context, read service.ReadRequest) error {
+	startOffset := h.backend.GetStartOffset()
+	if read.From >= startOffset {
+		return nil
+	}
+	if read.Filter.HasTopic() {
+		ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
+		defer cancel()
+		if topic, err := h.backend.GetTopic(ctx, read.Filter.Topic); err == nil && topic.FirstOffset >= startOffset {
+			return nil
+		}
+	}
+	return problem.NewTrimmed(uint64(startOffset))
+}

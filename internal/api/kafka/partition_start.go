@@ -1,0 +1,62 @@
+package kafkaapi
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// getStartOffset returns the partition's earliest offset as of the last refreshEnds. That of a partition without a record
+// since a trim stays at its end offset, below the start of the log, so a consumer that has read all records is in range.
+func (t *topicEnds) getStartOffset(index event.Partition) event.Offset {
+	return max(t.topic.FirstOffset, t.counted.Load().GetStartOffset(index))
+}
+
+// findEarliestOffsets fills in results. Without a leader they may be too low, which the Fetch that follows reports.
+func (s *server) findEarliestOffsets(ctx context.Context, results map[partition]*offsetResult) {
+	topics := topicEndsSet{}
+	for selected := range results {
+		topics.addTopic(s.partitionEnds.getTopicEnds(selected.topic))
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxEndConfirmationDuration)
+	defer cancel()
+	_ = s.partitionEnds.refreshEnds(ctx, topics)
+	for selected, result := range results {
+		result.Offset = int64(topics[selected.topic.Name].getStartOffset(selected.index))
+	}
+}
+
+// skipTrimmedRanges marks the streams that have lost records to a trim, and moves the scans of the others to the start of the log.
+func skipTrimmedRanges(streams []*stream) {
+	for _, current := range streams {
+		if current.getNextOffset() < current.ends.getStartOffset(current.partition.index) {
+			current.discardBatches()
+			current.isOutOfRange = true
+		} else {
+			current.scanOffset = max(current.scanOffset, current.ends.counted.Load().LogStart)
+		}
+	}
+}
+
+// recoverFromTrim reports whether a scan has failed because of a trim, and streams now account for that trim.
+func (f *fetcher) recoverFromTrim(ctx context.Context, streams []*stream, scanError error) bool {
+	startOffset, isTrimmed := service.GetStartOffset(scanError)
+	if !isTrimmed {
+		return false
+	}
+	topics := topicEndsSet{}
+	for _, current := range streams {
+		if current.ends.counted.Load().LogStart < startOffset {
+			topics.addTopic(current.ends)
+		}
+	}
+	err := f.partitionEnds.refreshEnds(ctx, topics)
+	for _, ends := range topics {
+		if err != nil || ends.counted.Load().LogStart < startOffset {
+			return false
+		}
+	}
+	skipTrimmedRanges(streams)
+	return true
+}

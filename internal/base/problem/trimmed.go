@@ -1,0 +1,24 @@
+package problem
+
+import (
+	"errors"
+	"fmt"
+)
+
+// trimmedPrefix begins a Detail. Clients parse it, so it is part of the protocol.
+const trimmedPrefix = "the log starts at offset %d"
+
+// NewTrimmed returns the error of a read before startOffset.
+func NewTrimmed(startOffset uint64) error {
+	return Errorf(Trimmed, trimmedPrefix+", and a trim has removed the earlier events; read from that offset", startOffset)
+}
+
+// GetStartOffset returns the argument of the NewTrimmed that err came from, also in another process.
+func GetStartOffset(err error) (startOffset uint64, isTrimmed bool) {
+	converted, ok := errors.AsType[*Error](err)
+	if !ok || converted.Code != Trimmed {
+		return 0, false
+	}
+	_, err = fmt.Sscanf(converted.Detail, trimmedPrefix, &startOffset)
+	return startOffset, err == nil
+}

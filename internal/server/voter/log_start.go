@@ -1,0 +1,63 @@
+package voter
+
+import (
+	"context"
+	"errors"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+func (t *tieredLog) getTrim() logstate.Trim {
+	if trim := t.trim.Load(); trim != nil {
+		return *trim
+	}
+	return logstate.Trim{}
+}
+
+// getLogStart returns the last trimmed batch, or zero.
+func (t *tieredLog) getLogStart() event.LogPosition { return t.getTrim().Last }
+
+// followTrims passes on each trim of the replicated state until ctx ends. It first compares that state with the committed log,
+// because a checkpoint from a copy of the cluster could have a trim that this cluster never made.
+func (t *tieredLog) followTrims(ctx context.Context) {
+	c := t.consensus
+	for {
+		var trim logstate.Trim
+		var statePosition event.LogPosition
+		if c.state.WaitUntil(ctx, func(machine *logstate.Machine) bool {
+			trim, statePosition = machine.GetTrim(), machine.LogPosition()
+			return trim.Last.Index > t.getLogStart().Index
+		}) != nil {
+			return
+		}
+		readCtx, cancel := context.WithTimeout(ctx, planInterval)
+		committed, err := c.log.AwaitLogPosition(readCtx, statePosition.Index)
+		if cancel(); err != nil || committed != statePosition {
+			if !notify.Sleep(ctx, healthInterval) {
+				return
+			}
+			continue
+		}
+		c.pipeline.SetStart(trim.Last)
+		t.trim.Store(&trim)
+		t.host.Uplink.ObserveLogStart(trim.Last)
+		c.state.RequestCheckpoint()
+	}
+}
+
+// removeTrimmedSegments runs on a voter without an archive. With one, the archiver removes them once they are uploaded.
+func (s *storage) removeTrimmedSegments(ctx context.Context) error {
+	t := s.consensus.tieredLog
+	for t.archiver == nil && notify.Sleep(ctx, planInterval) {
+		if t.getLogStart().Index <= t.Base().Index {
+			continue
+		}
+		if err := t.RemovePrefix(t.SelectPrefix(t.findRemovableIndex())); errors.Is(err, vfs.ErrWriteFailed) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/read/readfilter"
+	"github.com/quorlog/quorlog/internal/server/voter/logclock"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+)
+
+// maxReportedCursors bounds each list of a service.TrimResult.
+const maxReportedCursors = 1000
+
+// TrimLog implements service.Trimmer. This voter only proposes the trim, and logstate.Machine decides it.
+func (t *tieredLog) TrimLog(ctx context.Context, request service.TrimRequest) (service.TrimResult, error) {
+	if err := t.validateTrim(ctx, request); err != nil {
+		return service.TrimResult{}, err
+	}
+	for {
+		last, result, err := t.planTrim(ctx, request)
+		if err == nil && result.EventCount > 0 && !request.IsDryRun {
+			_, err = t.WriteState(ctx, service.StateWrite{Key: logstate.TrimKey, Value: logstate.EncodeTrim(last, request.PassCursors)})
+		}
+		// A cursor or the start has moved since the plan.
+		if errors.Is(err, problem.VersionConflict) || errors.Is(err, problem.Trimmed) {
+			if notify.Sleep(ctx, raft.HeartbeatInterval) {
+				continue
+			}
+			err = problem.Errorf(problem.Overloaded, "cursors or other trims kept changing the start that this trim may set; repeat it")
+		}
+		if err == nil && !request.IsDryRun {
+			err = t.waitUntilStated(ctx, result.StartOffset)
+		}
+		if err != nil {
+			return service.TrimResult{}, problem.Convert(err, problem.Lagging)
+		}
+		return result, nil
+	}
+}
+
+func (t *tieredLog) validateTrim(ctx context.Context, request service.TrimRequest) error {
+	switch now := t.consensus.wallClocks.readWallClock(); {
+	case (request.BeforeOffset == nil) == request.BeforeTime.IsZero():
+		return problem.Errorf(problem.InvalidRequest, "a trim needs either before_offset or before_time")
+	case request.BeforeTime.After(now.Add(logclock.Tolerance)):
+		return problem.Errorf(problem.InvalidRequest, "the time %s is in the future, so the trim would remove every event; use a time before %s",
+			request.BeforeTime.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+	case t.GetFeatureLevel() < wire.FeatureLevel4:
+		return problem.Errorf(problem.InvalidRequest, "a trim needs feature level 4; upgrade the members that `quorlog status` names")
+	}
+	if err := t.getAppendRefusal(); err != nil {
+		return err
+	}
+	return auth.GetGrant(ctx).RequireLease()
+}
+
+// planTrim returns the last batch to remove, if the result has events.
+func (t *tieredLog) planTrim(ctx context.Context, request service.TrimRequest) (last event.LogPosition, result service.TrimResult, err error) {
+	commit, err := t.host.Uplink.ConfirmCommit(ctx)
+	if err != nil {
+		return last, result, err
+	}
+	offset, err := t.resolveTrimOffset(ctx, request, commit)
+	if err != nil {
+		return last, result, err
+	}
+	var previousOffset event.Offset
+	var passed []service.PassedCursor
+	if t.consensus.state.WaitUntil(ctx, func(machine *logstate.Machine) (isCurrent bool) {
+		if isCurrent = machine.LogPosition().Index >= commit.Index; isCurrent {
+			previousOffset, passed = machine.GetTrim().Last.EndOffset, machine.ListPassedCursors(offset)
+		}
+		return isCurrent
+	}) != nil {
+		return last, result, problem.Errorf(problem.Lagging, "this voter has not reached batch %d; retry, or use another voter", commit.Index)
+	}
+
+	isNamed := func(cursor service.PassedCursor) bool {
+		return logstate.IsCursorNamed(cursor.Name, request.PassCursors)
+	}
+	result = service.TrimResult{StartOffset: previousOffset, IsDryRun: request.IsDryRun, BlockingCursors: selectCursors(passed, isNamed)}
+	if len(result.BlockingCursors) > 0 {
+		offset = result.BlockingCursors[0].NextOffset
+	}
+	if offset > previousOffset {
+		if last, err = t.findLastBatchBefore(ctx, offset, commit); err != nil {
+			return last, result, err
+		}
+		result.StartOffset = max(last.EndOffset, previousOffset)
+	}
+	result.EventCount = uint64(result.StartOffset - previousOffset)
+	result.PassedCursors = selectCursors(passed, func(cursor service.PassedCursor) bool {
+		return cursor.NextOffset >= result.StartOffset || result.EventCount == 0
+	})
+	result.ByteCount = t.estimateTrimmedBytes(ctx, previousOffset, result.StartOffset)
+	return last, result, nil
+}
+
+// selectCursors never returns nil.
+func selectCursors(cursors []service.PassedCursor, isOmitted func(service.PassedCursor) bool) []service.PassedCursor {
+	selected := slices.DeleteFunc(append([]service.PassedCursor{}, cursors...), isOmitted)
+	return selected[:min(len(selected), maxReportedCursors)]
+}
+
+// resolveTrimOffset returns an offset of at most commit.EndOffset.
+func (t *tieredLog) resolveTrimOffset(ctx context.Context, request service.TrimRequest, commit event.LogPosition) (event.Offset, error) {
+	if offset := request.BeforeOffset; offset != nil && *offset > commit.EndOffset {
+		return 0, problem.Errorf(problem.InvalidRequest, "the offset %d is beyond the end of the log; use 0 to %d", *offset, commit.EndOffset)
+	} else if offset != nil {
+		return *offset, nil
+	}
+	// This search starts earlier wherever a wrong clock has given events too low a timestamp.
+	search := service.ReadRequest{Since: request.BeforeTime, Limit: 1, OmitsEvents: true, Consistency: service.ConsistencyLeader}
+	page, err := readfilter.NewSource(t.consensus.log, new(service.ReadSupport), nil, search).Read(ctx, search)
+	return min(page.From, commit.EndOffset), err
+}
+
+// findLastBatchBefore returns a batch that ends at the first offset of the batch with offset, or else commit.
+func (t *tieredLog) findLastBatchBefore(ctx context.Context, offset event.Offset, commit event.LogPosition) (event.LogPosition, error) {
+	if offset == commit.EndOffset {
+		return commit, nil
+	}
+	batch, err := t.ReadBatchAt(ctx, offset)
+	if err != nil || batch.FirstOffset() <= t.getLogStart().EndOffset {
+		return event.LogPosition{}, err
+	}
+	return t.consensus.log.AwaitLogPosition(ctx, batch.Index()-1)
+}
+
+// estimateTrimmedBytes counts only this voter's disk if the archive does not answer.
+func (t *tieredLog) estimateTrimmedBytes(ctx context.Context, from, end event.Offset) (byteCount int64) {
+	if t.archiver != nil && from < min(end, t.Base().EndOffset) {
+		ctx, cancel := context.WithTimeout(ctx, planInterval)
+		defer cancel()
+		fromBytes, fromError := t.archiver.MeasureBytesBefore(ctx, from)
+		if endBytes, err := t.archiver.MeasureBytesBefore(ctx, min(end, t.Base().EndOffset)); fromError == nil && err == nil {
+			byteCount = endBytes - fromBytes
+		}
+	}
+	return byteCount + t.EstimateBytesBefore(end) - t.EstimateBytesBefore(from)
+}
+
+// waitUntilStated returns once a leader read would fail below startOffset, whichever member serves it.
+func (t *tieredLog) waitUntilStated(ctx context.Context, startOffset event.Offset) error {
+	for {
+		stated, err := t.host.Uplink.ConfirmLogStart(ctx)
+		if err == nil && stated.EndOffset >= startOffset {
+			return nil
+		}
+		if !notify.Sleep(ctx, raft.HeartbeatInterval) {
+			return problem.Errorf(problem.OutcomeUnknown, "the trim has committed, and the leader has not confirmed it; repeat it")
+		}
+	}
+}
