@@ -54,8 +54,16 @@ func TestKafkaAppliesATokensLimits(t *testing.T) {
 		t.Errorf("the reader sees %+v, expected only the permitted topic that a producer has created; error %v", listed, err)
 	}
 
-	analytics := cluster.useNewToken("analytics", "--scope=read").newFranzClient(kgo.ConsumeTopics(kafkaTopic), kgo.ConsumerGroup(kafkaGroup))
-	requireKafkaError(t, analytics.PollFetches(ctx).Err(), kerr.GroupAuthorizationFailed)
+	// A group consumer would repeat its JoinGroup, and could take the group's name between the last two deletions.
+	analytics := cluster.useNewToken("analytics", "--scope=read").newFranzClient()
+	joinGroup := func() error {
+		protocols := []kmsg.JoinGroupRequestProtocol{{Name: "cooperative-sticky"}}
+		request := &kmsg.JoinGroupRequest{Group: kafkaGroup, SessionTimeoutMillis: 60_000, ProtocolType: "consumer", Protocols: protocols}
+		joined, err := request.RequestWith(ctx, analytics)
+		requireNoError(t, err)
+		return kerr.ErrorForCode(joined.ErrorCode)
+	}
+	requireKafkaError(t, joinGroup(), kerr.GroupAuthorizationFailed)
 	memberID, _ := consumer.GroupMetadata()
 	left, err := (&kmsg.LeaveGroupRequest{Group: kafkaGroup, Members: []kmsg.LeaveGroupRequestMember{{MemberID: memberID}}}).RequestWith(ctx, analytics)
 	requireNoError(t, err)
@@ -67,4 +75,5 @@ func TestKafkaAppliesATokensLimits(t *testing.T) {
 			t.Fatalf("deletion %d of the group gave %+v, expected the code %d; error %v", i, deleted, expected, err)
 		}
 	}
+	requireNoError(t, joinGroup())
 }
