@@ -6,10 +6,11 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	kafkaproducer "github.com/quorlog/quorlog/internal/api/kafka/producer"
 	"github.com/quorlog/quorlog/internal/base/backoff"
-	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -25,17 +26,21 @@ import (
 const (
 	// maxPartBytes bounds the batches of a Produce with acks=0 that start together. A larger batch starts alone.
 	maxPartBytes = 64 << 10
-	// headroomDivisor leaves kafkarecord.MaxBatchBytes of the smallest memory for clients. See reserveWithHeadroom.
+	// headroomDivisor leaves kafkarecord.MaxBatchBytes of the smallest memory for clients. See produce_parts.go.
 	headroomDivisor = 8
 	// overloadTimeout bounds each wait for memory, and the retries of each append.
 	overloadTimeout = time.Minute
+	// memoryRetryInterval separates the attempts to reserve memory.
+	memoryRetryInterval = 10 * time.Millisecond
+	// maxThrottleTime is far below the request timeouts of clients, which count their pause.
+	maxThrottleTime = time.Second
 	// maxTimeoutDoublings leaves time for several attempts within overloadTimeout.
 	maxTimeoutDoublings = 2
 	// minRetryTimeout must remain for another attempt of an append with an answer. Less could turn its refusal into an unknown outcome.
 	minRetryTimeout = time.Second
 )
 
-// overloadBackoff separates the attempts of an append. Min is also the interval of the attempts to reserve memory.
+// overloadBackoff separates the attempts of an append.
 var overloadBackoff = backoff.Policy{Min: 10 * time.Millisecond, Max: 250 * time.Millisecond}
 
 // retryQueue resends the refused appends of one run in sequence order, with one timer. In any other order, the
@@ -88,7 +93,7 @@ func (q *retryQueue) resendAppends() {
 // retryingAppend is an append that the gateway sends again after a refusal.
 type retryingAppend struct {
 	connection *connection
-	run        *producerRun
+	run        *runOwner
 	request    event.Append
 	position   chain.Position
 	// deadline ends the retries, and also the last attempt unless request.IsOnlyCopy.
@@ -102,7 +107,7 @@ type retryingAppend struct {
 // submitAppend sends an append of pending, whose result is due at deadline unless nobody awaits it.
 func (c *connection) submitAppend(pending *pendingBatch, request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
 	submitted := &retryingAppend{connection: c, run: pending.run, request: request, position: position, deadline: deadline, callback: callback}
-	if pending.omitsAnswer && !pending.run.isIdempotent() {
+	if pending.omitsAnswer && !pending.run.IsIdempotent() {
 		submitted.request.IsOnlyCopy, submitted.deadline = true, time.Now().Add(overloadTimeout)
 	}
 	pending.run.retries.submitAppend(submitted)
@@ -118,6 +123,9 @@ func (a *retryingAppend) startAttempt() {
 }
 
 func (a *retryingAppend) finishAttempt(receipt event.Receipt, err error) {
+	if err != nil {
+		a.connection.throttle.recordResult(err)
+	}
 	if err != nil && a.shouldRetry(err) && a.connection.serving.Err() == nil {
 		if errors.Is(err, problem.OutcomeUnknown) {
 			a.unknownCount++
@@ -135,23 +143,31 @@ func (a *retryingAppend) finishAttempt(receipt event.Receipt, err error) {
 func (a *retryingAppend) shouldRetry(err error) bool {
 	if !a.request.IsOnlyCopy {
 		// After a failure in the run, the producer sends this batch again itself.
-		return errors.Is(err, problem.Overloaded) && a.run.successorError.Load() == nil && time.Until(a.deadline) >= minRetryTimeout
+		return errors.Is(err, problem.Overloaded) && applyStep(a.run, (*kafkaproducer.Run).CheckAdmission) == nil && time.Until(a.deadline) >= minRetryTimeout
 	}
 	isRetriable := errors.Is(err, problem.Overloaded) || errors.Is(err, problem.PredecessorMissing) || errors.Is(err, problem.OutcomeUnknown)
 	return isRetriable && !a.connection.hasAbandonedAppend.Load() && time.Now().Before(a.deadline)
 }
 
-// prepareAppendsAfterWait frees the appends, which no reservation covers, and converts the batch again once it has
-// addedBytes for them. Only a producer with acks=0 waits for that.
-func (c *connection) prepareAppendsAfterWait(ctx context.Context, received *request, pending *pendingBatch, addedBytes int) error {
-	if !pending.omitsAnswer {
-		return budget.ErrMemoryExhausted
+// getMemoryTimeout leaves half of a Produce's own timeout for its appends.
+func getMemoryTimeout(acks int16, produceTimeout time.Duration) time.Duration {
+	if acks == 0 {
+		return overloadTimeout
 	}
-	pending.appends, pending.hasAwaitedMemory = nil, true
-	if err := received.reserveMemory(&c.memory, addedBytes); err != nil {
-		return err
+	return min(produceTimeout/2, overloadTimeout)
+}
+
+// throttle holds the longest pause that the append path has asked a connection for since its last response.
+type throttle struct{ delay atomic.Int64 }
+
+func (t *throttle) recordResult(err error) {
+	if delay := int64(min(problem.GetRetryDelay(err), maxThrottleTime)); delay > t.delay.Load() {
+		t.delay.Store(delay)
 	}
-	return c.prepareAppends(ctx, received, pending)
+}
+
+func (t *throttle) takeMillis() int32 {
+	return int32(time.Duration(t.delay.Swap(0)).Milliseconds())
 }
 
 // receiveParts reads the batches of a Produce with acks=0. It starts all but the last part as requests

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	kafkaproducer "github.com/quorlog/quorlog/internal/api/kafka/producer"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -52,13 +53,12 @@ func (s *server) awaitBatches(ctx context.Context, batches []*pendingBatch) {
 }
 
 func (s *server) awaitBatch(ctx context.Context, pending *pendingBatch) error {
-	// The leader may hold this batch until its deadline, and producers retry only once all their batches are answered.
-	if pending.run.chainError != nil {
-		return pending.run.chainError
+	if err := applyStep(pending.run, (*kafkaproducer.Run).CheckChain); err != nil {
+		return err
 	}
 	refusal := <-pending.outcome
 	if refusal == nil {
-		pending.run.settledCount.Add(uint64(len(pending.appends)))
+		pending.result.SettledCount = len(pending.appends)
 		for i, receipt := range pending.receipts {
 			if receipt.Count == 0 {
 				pending.resends = append(pending.resends, &resend{request: pending.appends[i]})
@@ -68,13 +68,45 @@ func (s *server) awaitBatch(ctx context.Context, pending *pendingBatch) error {
 	if refusal == nil || errors.Is(refusal, problem.OutcomeUnknown) {
 		return refusal
 	}
-	err := s.resolveRefusal(ctx, pending, refusal)
-	// successorError may come from a later batch, which the receiver rejected before this one failed.
-	pending.run.chainError = pending.run.selectSuccessorError(cmp.Or(err, refusal))
-	if errors.Is(err, errSequenceReused) {
-		pending.run.recordSequenceReuse(pending.endSequence.Wrap())
+	pending.result.IsChainBroken = true
+	return s.resolveRefusal(ctx, pending, refusal)
+}
+
+// isStoredWhole reports whether finishBatches would return a success at once.
+func (p *pendingBatch) isStoredWhole() bool {
+	return p.err == nil && !p.plan.IsSplit && p.answeredCount.Load() == 1
+}
+
+// finishBatches runs on the responder.
+func (c *connection) finishBatches(ctx context.Context, batches []*pendingBatch) []batchResult {
+	c.memory.pin()
+	defer c.memory.unpin()
+	c.awaitBatches(ctx, batches)
+	return mapSlice(batches, func(pending *pendingBatch) batchResult {
+		baseOffset, err := pending.getBaseOffset()
+		if pending.run != nil {
+			err = c.answerBatch(pending, err)
+		}
+		if err == nil {
+			c.metrics.CountProducedRecords(pending.topic, pending.recordCount)
+		}
+		return batchResult{runKey{pending.topic, pending.partition}, baseOffset, err}
+	})
+}
+
+// answerBatch turns the batch's own result into its answer.
+func (s *server) answerBatch(pending *pendingBatch, err error) error {
+	pending.result.Outcome = classifyError(err)
+	if pending.result.IsChainBroken && errors.Is(err, errSequenceReused) {
+		pending.result.Outcome = kafkaproducer.OutcomeReused
 	}
-	return err
+	answer := applyStep(pending.run, func(run *kafkaproducer.Run) kafkaproducer.Answer {
+		return run.AnswerBatch(pending.started, pending.result)
+	})
+	if pending.plan.IsSplit && answer.StoredEnd > 0 {
+		s.storedEnds.Add(pending.run.IDPrefix, answer.StoredEnd)
+	}
+	return cmp.Or(answer.Refusal, err)
 }
 
 // getBaseOffset returns the answer to a batch that awaitBatches has filled in.
@@ -119,14 +151,14 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 			return err
 		}
 		// The successor would find the other records' request ID, and may arrive at any gateway.
-		if err := s.Store.RecordReuse(ctx, pending.run.getProducerKey(), pending.run.epoch, pending.endSequence); err != nil {
+		if err := s.Store.RecordReuse(ctx, pending.run.Key, pending.run.Epoch, pending.started.EndSequence); err != nil {
 			return newEntryError(err)
 		}
 		return errSequenceReused
-	case errors.Is(refusal, problem.PredecessorMissing) && pending.isFirstOfRun && first.After != "":
+	case errors.Is(refusal, problem.PredecessorMissing) && pending.plan.IsFirst && first.After != "":
 		// A deposed leader may lack the predecessor, so only a confirmed absence is final.
 		if _, err := s.findRequest(ctx, first.After); errors.Is(err, problem.NotFound) {
-			return errPredecessorRejected
+			return kafkaproducer.ErrPredecessorRejected
 		}
 	}
 	return refusal

@@ -10,155 +10,213 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	kafkaproducer "github.com/quorlog/quorlog/internal/api/kafka/producer"
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
 // pendingBatch is a producer's batch that the receiver has queued for the responder.
 type pendingBatch struct {
 	producedBatch
-	// batch is nil once the appends have replaced it.
-	batch       *kafkarecord.Batch
+	// batch is empty once the appends have replaced it.
+	batch       kafkarecord.Batch
 	recordCount int
-	run         *producerRun
+	run         *runOwner
 	// omitsAnswer means that the request has acks=0.
 	omitsAnswer bool
-	// hasAwaitedMemory means that the memory of the appends was reserved before their conversion.
-	hasAwaitedMemory bool
 	// isFenced means that the producer has used a later epoch.
 	isFenced bool
 	// err is the answer to a batch that has failed. The responder may set it too.
 	err error
 
 	appends []event.Append
-	// isSplit means that some records have their own request IDs. Otherwise there is one append.
-	isSplit bool
-	// endSequence is the first sequence of the next batch.
-	endSequence kafkastate.Sequence
-	// isFirstOfRun means that this connection has not seen the predecessor.
-	isFirstOfRun bool
+	// appendBytes is the memory of appends. addedBytes is the part of that beyond the encoded batch that is reserved.
+	appendBytes, addedBytes int
+	plan                    kafkaproducer.Plan
+	started                 kafkaproducer.Batch
 
-	// outcome delivers the first error of an append, or else nil once receipts is complete.
+	// outcome delivers the first error of an append, or else nil once receipts is complete. It is nil unless the appends have started.
 	outcome chan error
 	// receipts has the zero value for each append of a split batch that had a request ID conflict.
 	receipts      []event.Receipt
 	answeredCount atomic.Int64
-	// resends belongs to the responder, and has an element for each of those conflicts.
+
+	// These fields belong to the responder. resends has an element for each request ID conflict.
+	result  kafkaproducer.Result
 	resends []*resend
 }
 
 // joinRun leaves pending.run nil only after a final error.
 func (c *connection) joinRun(pending *pendingBatch) error {
 	batch, err := kafkarecord.ParseHeader(pending.encoded)
-	header, selected := &batch.Header, runKey{pending.topic, pending.partition}
 	if err := cmp.Or(err, validateTopicName(pending.topic)); err != nil {
 		return err
 	}
-	if header.ProducerID >= 0 && (header.ProducerEpoch < 0 || header.FirstSequence < 0) {
-		return fmt.Errorf("the batch has epoch %d and sequence %d; neither may be negative: %w", header.ProducerEpoch, header.FirstSequence, kerr.InvalidRecord)
+	header := kafkaproducer.Header{ProducerID: batch.Header.ProducerID, Epoch: batch.Header.ProducerEpoch, FirstSequence: batch.Header.FirstSequence}
+	if header.ProducerID >= 0 && (header.Epoch < 0 || header.FirstSequence < 0) {
+		return fmt.Errorf("the batch has epoch %d and sequence %d; neither may be negative: %w", header.Epoch, header.FirstSequence, kerr.InvalidRecord)
 	}
-	run := c.producerRuns[selected]
-	if !run.isContinuedBy(header) {
-		run = newProducerRun(selected, header, run)
-		c.producerRuns[selected] = run
-	}
-	pending.batch, pending.recordCount, pending.run = &batch, int(max(header.NumRecords, 0)), run
-	if err := run.successorError.Load(); err != nil && run.isIdempotent() {
-		return *err
-	}
-	return pending.memoryError
-}
-
-// getDeclaredRecordCount returns the batch's length if later overlap checks need it, and otherwise 0.
-func (c *connection) getDeclaredRecordCount(pending *pendingBatch) int {
-	if !c.client.quirks.has(quirkRebuildsRetries) || pending.run.hasSplitBatch || pending.recordCount > event.MaxKafkaAppendEvents {
-		return 0
-	}
-	return pending.recordCount
+	pending.batch, pending.recordCount = batch, int(max(batch.Header.NumRecords, 0))
+	pending.run, err = c.runs.joinRun(runKey{pending.topic, pending.partition}, header)
+	return cmp.Or(err, pending.memoryError)
 }
 
 // locateBatches must follow the start of the appends' deadline at received.arrivalTime, so that a pause after the check of the epoch expires them.
 func (c *connection) locateBatches(ctx context.Context, received *request, batches []*pendingBatch) {
-	var unlocated []*pendingBatch
-	for _, pending := range batches {
-		if pending.err == nil && pending.run.needsEntry(received.arrivalTime, c.getDeclaredRecordCount(pending)) {
-			unlocated = append(unlocated, pending)
-		}
+	type entryQuery struct {
+		pending *pendingBatch
+		header  kafkastate.BatchHeader
 	}
-	callConcurrently(unlocated, func(pending *pendingBatch) { pending.err = c.locateBatch(ctx, pending) })
+	var queries []entryQuery
+	for _, pending := range batches {
+		if pending.err != nil {
+			continue
+		}
+		declaredCount := 0
+		if c.client.quirks.has(quirkRebuildsRetries) && pending.recordCount <= event.MaxKafkaAppendEvents {
+			declaredCount = pending.recordCount
+		}
+		pending.run.update(func(run *kafkaproducer.Run) {
+			if header, isNeeded := run.GetEntryQuery(received.arrivalTime, declaredCount); isNeeded {
+				queries = append(queries, entryQuery{pending, header})
+			}
+		})
+	}
+	if len(queries) > 0 {
+		callConcurrently(queries, func(query entryQuery) { query.pending.err = c.locateBatch(ctx, query.pending, query.header) })
+	}
 }
 
-// locateBatch may run concurrently for batches of different runs.
-func (c *connection) locateBatch(ctx context.Context, pending *pendingBatch) error {
-	run := pending.run
-	// A run keeps its unwrapped sequence, because the producer may have advanced by any distance while this batch waited.
-	header := kafkastate.BatchHeader{Epoch: run.epoch, First: run.nextSequence, IsUnwrapped: run.recordCount > 0, RecordCount: c.getDeclaredRecordCount(pending)}
-	located, err := c.Store.LocateBatch(ctx, run.getProducerKey(), header)
+func (c *connection) locateBatch(ctx context.Context, pending *pendingBatch, header kafkastate.BatchHeader) error {
+	located, err := c.Store.LocateBatch(ctx, pending.run.Key, header)
 	if err != nil {
 		return newEntryError(err)
 	}
-	run.nextSequence, run.storedFloor, run.maxRecordCount, pending.isFenced = located.First, located.First.GetFloor(), located.MaxRecordCount, located.IsFenced
-	if located.FollowsReuse {
-		return errPredecessorRejected
-	}
-	return nil
+	pending.isFenced = located.IsFenced
+	return applyStep(pending.run, func(run *kafkaproducer.Run) error { return run.ApplyEntry(located) })
 }
 
 func newEntryError(cause error) error {
 	return fmt.Errorf("cannot update the producer's entry (%w): %w", cause, kerr.NotLeaderForPartition)
 }
 
-func (c *connection) startBatch(ctx context.Context, received *request, pending *pendingBatch) {
-	run := pending.run
-	if pending.err == nil {
-		pending.err = c.prepareAppends(ctx, received, pending)
+// prepareAppends may be repeated after budget.ErrMemoryExhausted, once the caller has reserved the batch's missing bytes.
+func (c *connection) prepareAppends(ctx context.Context, received *request, pending *pendingBatch) (err error) {
+	if pending.appends, err = pending.batch.ConvertToAppends(pending.topic, pending.partition, c.Backend.Resources.KafkaDecoders); err != nil {
+		return err
 	}
-	run.nextSequence, run.recordCount = run.nextSequence+kafkastate.Sequence(pending.recordCount), run.recordCount+int64(pending.recordCount)
-	if pending.endSequence = run.nextSequence; pending.err != nil {
+	pending.run.update(func(run *kafkaproducer.Run) { pending.plan = run.PlanBatch(pending.appends) })
+	pending.appendBytes = 0
+	for i := range pending.appends {
+		current := &pending.appends[i]
+		current.ConnectionID = c.id
+		if err := current.Validate(); err != nil {
+			return err
+		}
+		if err := received.grant.AuthorizeAppend(current); err != nil {
+			return err
+		}
+		pending.appendBytes += len(current.Payload) + appendOverheadBytes
+	}
+	if err := c.checkOrder(pending); err != nil {
+		return err
+	}
+	if missingBytes := pending.getMissingBytes(); missingBytes > 0 {
+		if err := c.checkAddedBytes(pending, missingBytes); err != nil {
+			return err
+		}
+		if c.memory.resizeReservation(missingBytes) != nil {
+			// No reservation covers the appends.
+			pending.appends = nil
+			return budget.ErrMemoryExhausted
+		}
+		received.reservedBytes += missingBytes
+		pending.addedBytes += missingBytes
+	}
+	if !pending.isFenced {
+		pending.run.update(func(run *kafkaproducer.Run) { run.RecordArrival(received.arrivalTime) })
+		return c.checkOverlap(ctx, received, pending)
+	}
+	// An old epoch may still learn the offset of a stored batch, but stores nothing new.
+	if _, err = c.findRequest(ctx, pending.appends[len(pending.appends)-1].RequestID); errors.Is(err, problem.NotFound) {
+		err = fmt.Errorf("producer %d has used an epoch after %d: %w", pending.run.Key.ID, pending.run.Epoch, kerr.InvalidProducerEpoch)
+	}
+	return err
+}
+
+// getMissingBytes returns what the appends need beyond the batch's reservation. They replace the encoded batch, which may be compressed.
+func (p *pendingBatch) getMissingBytes() int { return p.appendBytes - len(p.encoded) - p.addedBytes }
+
+func (c *connection) checkOrder(pending *pendingBatch) (err error) {
+	if pending.plan.IsUnordered {
+		storedEnd, _ := c.storedEnds.Peek(pending.run.IDPrefix)
+		err = pending.plan.CheckOrder(storedEnd)
+	}
+	if c.client.quirks.has(quirkRebuildsRetries) {
+		return c.repartitions.filterRefusal(pending, err)
+	}
+	return err
+}
+
+// startBatch follows prepareAppends, or a refusal.
+func (c *connection) startBatch(ctx context.Context, produce *pendingProduce, pending *pendingBatch) {
+	pending.run.update(func(run *kafkaproducer.Run) { pending.started = run.StartBatch(pending.recordCount) })
+	if pending.err != nil {
 		pending.appends = nil
-		run.recordFailure(pending.err)
+		pending.recordFailure(pending.err)
 		return
 	}
-	pending.outcome, pending.receipts, pending.isFirstOfRun = make(chan error, 1), make([]event.Receipt, len(pending.appends)), run.position.Sequence == 0
-	if !pending.isSplit && run.isIdempotent() {
-		c.submitAppend(pending, pending.appends[0], run.takePosition(), received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
-			pending.recordResult(0, receipt, err)
-		})
-	} else if err := c.startSplitAppends(ctx, pending); err != nil {
-		pending.recordFailure(err)
+	pending.outcome, pending.receipts = make(chan error, 1), make([]event.Receipt, len(pending.appends))
+	for i := range pending.appends {
+		if err := c.startAppend(ctx, produce.received, pending, i); err != nil {
+			pending.recordFailure(err)
+			return
+		}
 	}
 }
 
-// startSplitAppends blocks while the connection's window is full. Admission would otherwise refuse the
-// last appends of a large batch, and its producer would send the whole batch again, with the same result.
-// It also takes the whole batches of a producer without idempotence, which a refusal would reorder or lose.
-func (c *connection) startSplitAppends(ctx context.Context, pending *pendingBatch) error {
-	for i, current := range pending.appends {
-		weight := int64(min(current.Size()+appendOverheadBytes, splitWindowBytes))
+// startAppend blocks while the connection's window is full, except for a whole batch with idempotence. Admission would otherwise refuse
+// the last appends of a split batch, and its producer would send the whole batch again, with the same result.
+// A refusal would also reorder or lose the batches of a producer without idempotence.
+func (c *connection) startAppend(ctx context.Context, received *request, pending *pendingBatch, index int) error {
+	request, startTime, weight := pending.appends[index], received.arrivalTime, int64(0)
+	if pending.plan.IsSplit || !pending.run.IsIdempotent() {
+		weight = int64(min(request.Size()+appendOverheadBytes, splitWindowBytes))
 		if err := c.splitWindow.Acquire(ctx, weight); err != nil {
 			return err
 		}
-		if err := pending.run.successorError.Load(); err != nil {
-			c.splitWindow.Release(weight)
-			return *err
-		}
-		position := pending.run.takePosition()
-		position.SkipsConflict = pending.isSplit
-		callback := func(receipt event.Receipt, err error) {
-			pending.recordResult(i, receipt, err)
-			c.splitWindow.Release(weight)
-		}
-		c.submitAppend(pending, current, position, time.Now().Add(service.DefaultTimeout), callback)
+		startTime = time.Now()
 	}
+	var position chain.Position
+	var err error
+	pending.run.update(func(run *kafkaproducer.Run) { position, err = run.TakePosition() })
+	if err != nil {
+		c.releaseWindow(weight)
+		return err
+	}
+	position.SkipsConflict = pending.plan.IsSplit
+	c.submitAppend(pending, request, position, startTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+		pending.recordResult(index, receipt, err)
+		c.releaseWindow(weight)
+	})
 	return nil
+}
+
+func (c *connection) releaseWindow(weight int64) {
+	if weight > 0 {
+		c.splitWindow.Release(weight)
+	}
 }
 
 // recordFailure keeps the first failure.
 func (p *pendingBatch) recordFailure(err error) {
-	p.run.recordFailure(err)
+	outcome := classifyError(err)
+	p.run.update(func(run *kafkaproducer.Run) { run.RecordFailure(p.started, outcome) })
 	select {
 	case p.outcome <- err:
 	default:
@@ -169,7 +227,7 @@ func (p *pendingBatch) recordResult(index int, receipt event.Receipt, err error)
 	switch {
 	case err == nil:
 		p.receipts[index] = receipt
-	case p.isSplit && errors.Is(err, problem.RequestIDConflict):
+	case p.plan.IsSplit && errors.Is(err, problem.RequestIDConflict):
 	default:
 		p.recordFailure(problem.ConvertForUser(err, problem.OutcomeUnknown))
 		return
@@ -177,49 +235,4 @@ func (p *pendingBatch) recordResult(index int, receipt event.Receipt, err error)
 	if p.answeredCount.Add(1) == int64(len(p.receipts)) {
 		p.outcome <- nil
 	}
-}
-
-func (c *connection) prepareAppends(ctx context.Context, received *request, pending *pendingBatch) (err error) {
-	run := pending.run
-	if pending.appends, err = pending.batch.ConvertToAppends(pending.topic, pending.partition, c.Backend.Resources.KafkaDecoders); err != nil {
-		return err
-	}
-	pending.isSplit = run.assignRequestIDs(pending.appends)
-	appendBytes := 0
-	for i := range pending.appends {
-		current := &pending.appends[i]
-		current.ConnectionID = c.id
-		if err := current.Validate(); err != nil {
-			return err
-		}
-		if err := received.grant.AuthorizeAppend(current); err != nil {
-			return err
-		}
-		appendBytes += len(current.Payload) + appendOverheadBytes
-	}
-	if err = run.checkOrder(c.acknowledgedEnds); c.client.quirks.has(quirkRebuildsRetries) {
-		err = c.repartitions.filterRefusal(pending, err)
-	}
-	if err != nil {
-		return err
-	}
-	// The appends replace the encoded batch, and are larger if that was compressed.
-	if addedBytes := appendBytes - len(pending.encoded); addedBytes > 0 && !pending.hasAwaitedMemory {
-		if err := c.checkAddedBytes(pending, addedBytes); err != nil {
-			return err
-		}
-		if err := c.memory.resizeReservation(addedBytes); err != nil {
-			return c.prepareAppendsAfterWait(ctx, received, pending, addedBytes)
-		}
-		received.reservedBytes += addedBytes
-	}
-	if !pending.isFenced {
-		run.lastBatchTime = received.arrivalTime
-		return c.checkOverlap(ctx, received, pending)
-	}
-	// An old epoch may still learn the offset of a stored batch, but stores nothing new.
-	if _, err = c.findRequest(ctx, pending.appends[len(pending.appends)-1].RequestID); errors.Is(err, problem.NotFound) {
-		err = fmt.Errorf("producer %d has used an epoch after %d: %w", run.producerID, run.epoch, kerr.InvalidProducerEpoch)
-	}
-	return err
 }

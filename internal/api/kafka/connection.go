@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,15 +36,14 @@ type connection struct {
 	// queue leads from the receiver to the responder.
 	queue         chan pendingResponse
 	metadataDelay metadataDelay
+	throttle      throttle
 
 	// These fields belong to the receiver.
 	reader       *bufio.Reader
 	login        login
-	producerRuns map[runKey]*producerRun
+	runs         runTable
 	repartitions repartitionDetector
 	client       clientFingerprint
-	// runCharge covers producerRuns.
-	runCharge partitionCharge
 	// unacknowledgedClientID is nil unless the last Produce has acks=0.
 	unacknowledgedClientID *string
 	// isBetweenFrames means that the last read found no byte of a further request.
@@ -57,7 +57,11 @@ type connection struct {
 
 	// These fields belong to the responder.
 	historyWarning sync.Once
-	fetcher        fetcher
+	// next, unless empty, has left queue and follows the current request. coalescedFrames wait for its response.
+	next            pendingResponse
+	coalescedFrames []byte
+	refusedCommit   refusedCommit
+	fetcher         fetcher
 	// streamCharge covers the streams of fetcher.
 	streamCharge partitionCharge
 	// handoverEnd is until when a Fetch is refused if this member is no longer the client's gateway.
@@ -85,7 +89,7 @@ type pendingResponse struct {
 func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	defer socket.Close()
 	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket), splitWindow: semaphore.NewWeighted(splitWindowBytes)}
-	c.id, c.producerRuns = 1<<31|s.connectionCount.Add(1), map[runKey]*producerRun{}
+	c.id = 1<<31 | s.connectionCount.Add(1)
 	c.lastArrivalTime = time.Now()
 	c.serving, c.queue = ctx, make(chan pendingResponse, maxPipelinedRequests)
 	ctx, cancel := context.WithCancel(ctx)
@@ -124,7 +128,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 			c.releaseHost()
 		}
 	}()
-	for pending := range c.queue {
+	for pending := range c.iterateResponses {
 		if sendError == nil {
 			if sendError = c.sendResponse(ctx, pending); sendError == nil {
 				sendError = c.pollDelayedFrames(ctx)
@@ -136,6 +140,31 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	}
 	c.recordSuspectedLoss(sendError, receiveError)
 	return errors.Join(sendError, receiveError)
+}
+
+// iterateResponses yields the elements of queue.
+func (c *connection) iterateResponses(yield func(pendingResponse) bool) {
+	for {
+		current := c.next
+		if c.next = (pendingResponse{}); current.request == nil {
+			current = <-c.queue
+		}
+		if current.request == nil || !yield(current) {
+			return
+		}
+	}
+}
+
+// isNextResponseReady reports whether the next request is a Produce whose response follows without a wait.
+func (c *connection) isNextResponseReady() bool {
+	select {
+	case c.next = <-c.queue:
+	default:
+	}
+	if c.next.request == nil || len(c.next.request.awaitedBatches) == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(c.next.request.awaitedBatches, func(pending *pendingBatch) bool { return !pending.isStoredWhole() })
 }
 
 // abort never blocks, although closing a TLS connection can.

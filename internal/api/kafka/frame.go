@@ -36,6 +36,10 @@ type request struct {
 	body    []byte
 	// reservedBytes of the connection's memory are released after the response.
 	reservedBytes int
+	// memoryTimeout bounds each wait of a Produce for memory.
+	memoryTimeout time.Duration
+	// awaitedBatches are those that the response to a Produce waits for.
+	awaitedBatches []*pendingBatch
 	// arrivalTime precedes the authorization, which takes up to auth.StartupTimeout in a new process.
 	arrivalTime time.Time
 	// grant is nil on a member without credentials.
@@ -53,14 +57,6 @@ type request struct {
 	hasStaleTopics bool
 	// namesNewTopic means that a Metadata names a topic that is not in metadataDelay.knownTopics.
 	namesNewTopic bool
-}
-
-func (r *request) reserveMemory(memory *connectionMemory, byteCount int) error {
-	err := memory.reserve(byteCount)
-	if err == nil {
-		r.reservedBytes += byteCount
-	}
-	return err
 }
 
 func (r *request) decodeHeader(fields *kbin.Reader) {
@@ -91,7 +87,10 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 	if err := c.checkRequestLength(received.key, length); err != nil {
 		return received, err
 	}
-	frame := &frameReader{source: c.reader, remainingBytes: lengthBytes + length, err: c.setReadTimeout(ctx, transferTimeout)}
+	frame := &frameReader{source: c.reader, remainingBytes: lengthBytes + length}
+	if c.reader.Buffered() < frame.remainingBytes {
+		frame.err = c.setReadTimeout(ctx, transferTimeout)
+	}
 	if c.login.expectsBareMessage {
 		// With its length, the message is the body of version 0.
 		received.key, received.isBare, c.login.expectsBareMessage = kmsg.SASLAuthenticate, true, false

@@ -36,7 +36,7 @@ func (s *server) findCoordinator(ctx context.Context, received *request, coordin
 	if err := received.authorizeGroup(groupName); err != nil {
 		return broker{}, err
 	}
-	name, _, err := s.coordinator.FindCoordinator(ctx, groupName)
+	name, err := s.coordinator.NameCoordinator(ctx, groupName)
 	if err != nil {
 		return broker{}, err
 	}

@@ -95,6 +95,14 @@ func (c *connection) sendFrame(ctx context.Context, received *request, frame []b
 	if err := c.sendDelayedFrames(ctx); err != nil {
 		return err
 	}
+	// The batches of a connection often commit together, and a write costs more than all else in a small Produce.
+	if received.key == kmsg.Produce && len(c.coalescedFrames)+len(frame) <= maxCoalescedBytes && c.isNextResponseReady() {
+		c.coalescedFrames = append(c.coalescedFrames, frame...)
+		return nil
+	}
+	if len(c.coalescedFrames) > 0 {
+		frame, c.coalescedFrames = append(c.coalescedFrames, frame...), nil
+	}
 	return c.writeFrames(ctx, frame)
 }
 

@@ -31,10 +31,36 @@ type cursorChange struct {
 	err           error
 }
 
+// refusedCommit is the last member whose commit a connection has refused for good: a group never takes a member ID back.
+// franz-go queues its automatic commits during an outage, and joins again only after each has been answered.
+type refusedCommit struct {
+	groupName, memberID string
+	err                 error
+}
+
+// checkSender repeats the refusal without a leader read.
+func (r *refusedCommit) checkSender(sender kafkagroup.Sender) error {
+	if sender.GroupName == r.groupName && sender.MemberID == r.memberID && sender.Generation >= 0 {
+		return r.err
+	}
+	return nil
+}
+
+func (r *refusedCommit) recordResult(sender kafkagroup.Sender, err error) {
+	// With an instance ID, the error can also mean that only that ID is unknown.
+	if sender.Generation >= 0 && sender.InstanceID == nil && errors.Is(err, kerr.UnknownMemberID) {
+		*r = refusedCommit{sender.GroupName, sender.MemberID, err}
+	}
+}
+
 // serveOffsetCommit stores no leader epoch, because a cursor is restored together with its log.
 func (c *connection) serveOffsetCommit(ctx context.Context, received *request, body *kmsg.OffsetCommitRequest) kmsg.Response {
 	sender := kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID}
-	fence, groupError := c.getCommitFence(ctx, received, sender, event.StateCondition{})
+	fence, groupError := event.StateCondition{}, c.refusedCommit.checkSender(sender)
+	if groupError == nil {
+		fence, groupError = c.getCommitFence(ctx, received, sender, event.StateCondition{})
+		c.refusedCommit.recordResult(sender, groupError)
+	}
 	filter := c.newPartitionFilter(received)
 	var changes, admitted []*cursorChange
 	for _, topic := range body.Topics {

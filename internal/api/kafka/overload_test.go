@@ -1,10 +1,13 @@
 package kafkaapi
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -35,4 +38,47 @@ func TestBriefOverloadDelaysBatchesWithoutAnErrorOrALaterDeadline(t *testing.T) 
 	conn.expectOffset(0)
 	conn.expectOffset(1)
 	requireValues(t, log, "a", "b")
+}
+
+func TestRetryDelayOfARefusalThrottlesTheProducerOnce(t *testing.T) {
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	var hasRefused atomic.Bool
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		if hasRefused.Swap(true) {
+			log.Append(request, deadline, callback)
+		} else {
+			callback(event.Receipt{}, &problem.Error{Code: problem.Overloaded, RetryDelay: 300 * time.Millisecond})
+		}
+	})
+	conn := dialNewServer(t, config)
+	for _, expected := range []int32{300, 0} {
+		if millis := conn.roundTrip(testBatch{}.buildRequest("a")).(*kmsg.ProduceResponse).ThrottleMillis; millis != expected {
+			t.Fatalf("the throttle time is %d ms, expected %d", millis, expected)
+		}
+	}
+}
+
+func TestStoredBatchIsAnsweredWhileItsSuccessorIsPending(t *testing.T) {
+	const batchCount = 5
+	log := servicetest.NewLog()
+	config, pending := newConfig(log), make(chan func(), batchCount)
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		log.Append(request, deadline, func(receipt event.Receipt, err error) { pending <- func() { callback(receipt, err) } })
+	})
+	conn := dialNewServer(t, config)
+	var answers []func()
+	for sequence := range int32(batchCount) {
+		conn.sendBatch(testBatch{sequence: sequence}, "a")
+		answers = append(answers, <-pending)
+	}
+	// The responses of the first four share a write.
+	for _, answer := range slices.Backward(answers[:batchCount-1]) {
+		answer()
+	}
+	for offset := range int64(batchCount - 1) {
+		conn.expectOffset(offset)
+	}
+	answers[batchCount-1]()
+	conn.expectOffset(batchCount - 1)
 }

@@ -28,7 +28,9 @@ type partitionFilter struct {
 	topics   topicLookup
 	received *request
 	deadline time.Time
-	admitted map[partition]bool
+	// first and others are the admitted partitions. Most requests of producers need no map.
+	first  runKey
+	others map[runKey]bool
 	// lastTopic and lastError are the result for the topic that was named last.
 	lastTopic *service.Topic
 	lastError error
@@ -37,7 +39,7 @@ type partitionFilter struct {
 }
 
 func (s *server) newPartitionFilter(received *request) *partitionFilter {
-	return &partitionFilter{topics: topicLookup{list: s.topicList}, received: received, deadline: time.Now().Add(registryTimeout), admitted: map[partition]bool{}}
+	return &partitionFilter{topics: topicLookup{list: s.topicList}, received: received, deadline: time.Now().Add(registryTimeout)}
 }
 
 func (f *partitionFilter) findTopicName(ctx context.Context, id topicID) (string, error) {
@@ -54,6 +56,9 @@ func (f *partitionFilter) findTopicName(ctx context.Context, id topicID) (string
 func (f *partitionFilter) admitTopic(ctx context.Context, name string) (service.Topic, error) {
 	if err := cmp.Or(f.received.authorizationError, f.received.authorizeTopic(name), validateTopicName(name)); err != nil {
 		return service.Topic{}, err
+	}
+	if f.topics.list.isCached(name) {
+		return f.topics.list.registry.GetTopic(ctx, name)
 	}
 	ctx, cancel := context.WithDeadline(ctx, f.deadline)
 	defer cancel()
@@ -76,9 +81,23 @@ func (f *partitionFilter) admitPartition(ctx context.Context, topicName string, 
 		return partition{}, f.lastError
 	case index < 0 || int(index) >= count:
 		return partition{}, fmt.Errorf("topic %q has no partition %d; use 0 to %d: %w", topicName, index, count-1, kerr.UnknownTopicOrPartition)
-	case f.admitted[selected]:
+	case !f.addPartition(runKey{topicName, index}):
 		return partition{}, errRepeatedPartition
 	}
-	f.admitted[selected] = true
 	return selected, nil
+}
+
+// addPartition returns false if the request has named the partition before.
+func (f *partitionFilter) addPartition(added runKey) (isNew bool) {
+	switch {
+	case f.first.topic == "":
+		f.first = added
+	case f.first == added || f.others[added]:
+		return false
+	case f.others == nil:
+		f.others = map[runKey]bool{added: true}
+	default:
+		f.others[added] = true
+	}
+	return true
 }

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"math/rand/v2"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -57,10 +56,7 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 	produce := &pendingProduce{received: received, body: received.produce, filter: c.newPartitionFilter(received)}
 	received.produce = nil
 	acks := produce.body.acks
-	if acks == 0 {
-		c.memory.pin()
-		defer c.memory.unpin()
-	} else if produce.body.unreadBatches != nil {
+	if acks != 0 && produce.body.unreadBatches != nil {
 		if err := c.receiveAcknowledgedParts(ctx, produce); err != nil {
 			return nil, err
 		}
@@ -68,18 +64,22 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 	if err := c.startBatches(ctx, produce); err != nil {
 		return nil, err
 	}
+	if acks != 0 {
+		received.awaitedBatches = produce.batches
+	}
 	return func(ctx context.Context) (kmsg.Response, error) {
-		if acks == 0 {
-			c.memory.pin()
-			defer c.memory.unpin()
+		results := c.finishBatches(ctx, produce.batches)
+		if len(produce.results) > 0 {
+			results = append(produce.results, results...)
 		}
-		response, failure := buildProduceResponse(received, append(produce.results, c.finishBatches(ctx, produce.batches)...))
+		response, failure := buildProduceResponse(received, results)
 		if acks == 0 {
 			for _, pending := range produce.batches {
 				c.metadataDelay.recordTopic(pending.topic)
 			}
 			return nil, failure // A closed connection is the only error that such a producer can see.
 		}
+		response.ThrottleMillis = c.throttle.takeMillis()
 		return response, nil
 	}, nil
 }
@@ -90,7 +90,9 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 	if len(body.batches) == 0 {
 		return errEmptyProduce
 	}
-	if err := c.evictRuns(); err != nil {
+	c.memory.pin()
+	defer c.memory.unpin()
+	if err := c.runs.evictRuns(&c.memory); err != nil {
 		return err
 	}
 	batches := make([]*pendingBatch, len(body.batches))
@@ -99,42 +101,24 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 		pending := &pendingBatch{producedBatch: produced, omitsAnswer: body.acks == 0}
 		selected, err := produce.filter.admitPartition(ctx, produced.topic, produced.partition)
 		err = cmp.Or(err, checkBatchBytes(selected.topic, len(produced.encoded)))
+		batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body))
 		// A refused batch joins its run too, so that its successors are refused.
-		if batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body)); !errors.Is(err, errRepeatedPartition) {
+		if !errors.Is(err, errRepeatedPartition) {
 			pending.err = cmp.Or(pending.err, c.joinRun(pending))
 		}
 	}
 	body.batches = nil
 	c.locateBatches(ctx, received, batches)
 	for i, pending := range batches {
-		if body.acks != 0 && produce.estimateAddedBytes(pending) > c.memory.headroomBytes {
-			if err := c.finishPart(ctx, produce); err != nil {
-				return err
-			}
-			if err := c.renewDeadline(ctx, received, batches[i:]); err != nil {
-				return err
-			}
+		if err := c.prepareBatch(ctx, produce, batches[i:]); err != nil {
+			return err
 		}
-		previousBytes := received.reservedBytes
 		if pending.run != nil {
-			c.startBatch(ctx, received, pending)
+			c.startBatch(ctx, produce, pending)
 		}
 		produce.batches, batches[i] = append(produce.batches, pending), nil
-		produce.encodedBytes, produce.addedBytes = produce.encodedBytes+len(pending.encoded), produce.addedBytes+received.reservedBytes-previousBytes
-		pending.encoded, pending.batch = nil, nil
-	}
-	return nil
-}
-
-// evictRuns keeps each run with a pending or failed batch, whose successors must not be acknowledged.
-func (c *connection) evictRuns() error {
-	if len(c.producerRuns) > maxPartitionsPerConnection {
-		maps.DeleteFunc(c.producerRuns, func(_ runKey, run *producerRun) bool {
-			return !run.isIdempotent() || run.answeredRecordCount.Load() == run.recordCount
-		})
-	}
-	if err := c.runCharge.resize(&c.memory, len(c.producerRuns)); err != nil {
-		return fmt.Errorf("too many partitions have pending or failed batches: %w", err)
+		produce.encodedBytes, produce.addedBytes = produce.encodedBytes+len(pending.encoded), produce.addedBytes+pending.addedBytes
+		pending.encoded, pending.batch = nil, kafkarecord.Batch{}
 	}
 	return nil
 }
@@ -151,25 +135,7 @@ func (s *server) checkProduce(body *produceRequest) error {
 	return nil
 }
 
-// finishBatches runs on the responder.
-func (s *server) finishBatches(ctx context.Context, batches []*pendingBatch) []batchResult {
-	s.awaitBatches(ctx, batches)
-	return mapSlice(batches, func(pending *pendingBatch) batchResult {
-		baseOffset, err := pending.getBaseOffset()
-		if pending.run != nil {
-			err = pending.run.recordAnswer(pending.recordCount, err)
-		}
-		if err == nil {
-			s.metrics.CountProducedRecords(pending.topic, pending.recordCount)
-			if pending.isSplit && pending.run.isIdempotent() && !pending.run.hasConflictAnswer {
-				s.acknowledgedEnds.Add(pending.run.idPrefix, pending.endSequence)
-			}
-		}
-		return batchResult{runKey{pending.topic, pending.partition}, baseOffset, err}
-	})
-}
-
-func buildProduceResponse(received *request, results []batchResult) (_ kmsg.Response, failure error) {
+func buildProduceResponse(received *request, results []batchResult) (_ *kmsg.ProduceResponse, failure error) {
 	response := kmsg.NewPtrProduceResponse()
 	for i, finished := range results {
 		result, err := kmsg.NewProduceResponseTopicPartition(), finished.err

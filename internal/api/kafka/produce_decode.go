@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
+	"github.com/quorlog/quorlog/internal/base/budget"
 )
 
 // produceRequest is the body of a Produce.
@@ -16,7 +17,7 @@ type produceRequest struct {
 	acks            int16
 	timeout         time.Duration
 	batches         []producedBatch
-	// unreadBatches is set with acks=0 and for a large request, for which decodeRequest reads only the fields before the topics.
+	// unreadBatches is set with acks=0 and for a request that may need parts, for which decodeRequest reads only the fields before the topics.
 	unreadBatches *produceDecoder
 }
 
@@ -45,7 +46,7 @@ type produceDecoder struct {
 	partBytes  int
 	// keptBytes is what the results of earlier parts take.
 	keptBytes int
-	// restartTimeout follows each reservation for a request with acks=0, so that transferTimeout excludes the member's waits.
+	// restartTimeout, unless nil, follows each reservation with acks=0 and each wait, so that transferTimeout excludes the member's waits.
 	restartTimeout func() error
 }
 
@@ -56,7 +57,9 @@ func (d *produceDecoder) decodeRequest() *produceRequest {
 		}
 		d.body.acks, d.body.timeout, d.topicCount = fields.Int16(), time.Duration(fields.Int32())*time.Millisecond, d.received.readLength(fields)
 	})
-	if d.memory.waitsForCapacity.Store(d.body.acks == 0); d.body.acks == 0 || d.remainingBytes > maxBufferedShares*d.memory.headroomBytes {
+	d.memory.waitsForCapacity.Store(d.body.acks == 0)
+	d.received.memoryTimeout = getMemoryTimeout(d.body.acks, d.body.timeout)
+	if d.body.acks == 0 || d.remainingBytes > min(maxPartBytes, maxBufferedShares*d.memory.headroomBytes) {
 		d.body.unreadBatches = d
 	} else {
 		d.decodeBatches()
@@ -71,7 +74,8 @@ func (d *produceDecoder) decodeBatches() {
 		d.readFields(func(fields *kbin.Reader) { topic, partitionCount = d.readString(fields), d.received.readLength(fields) })
 		entryCount += 1 + partitionCount
 		if d.err = cmp.Or(d.err, d.memory.checkRequestShare(entryCount, entryCount*appendOverheadBytes)); d.err == nil {
-			d.err = d.reserveMemory(len(topic) + partitionCount*appendOverheadBytes)
+			err := d.reserveMemory(len(topic) + partitionCount*appendOverheadBytes)
+			d.err = cmp.Or(d.err, err)
 		}
 		for ; partitionCount > 0 && d.err == nil; partitionCount-- {
 			d.decodeBatch(topic)
@@ -85,9 +89,8 @@ func (d *produceDecoder) decodeBatch(topic string) {
 	batch, length := producedBatch{topic: topic}, 0
 	d.readFields(func(fields *kbin.Reader) { batch.partition, length = fields.Int32(), d.received.readLength(fields) })
 	keptLength := min(length, kafkarecord.HeaderBytes)
-	if d.err == nil && d.submitPart != nil && len(d.body.batches) > 0 && d.received.reservedBytes+length > d.keptBytes+d.partBytes {
-		d.err, d.body.batches = d.submitPart(d.body), nil
-		d.keptBytes = d.received.reservedBytes
+	if d.received.reservedBytes+length > d.keptBytes+d.partBytes {
+		d.endPart()
 	}
 	if d.err == nil && length <= kafkarecord.MaxBatchBytes {
 		if batch.memoryError = d.reserveMemory(length); batch.memoryError == nil {
@@ -100,15 +103,37 @@ func (d *produceDecoder) decodeBatch(topic string) {
 	d.body.batches = append(d.body.batches, batch)
 }
 
+// endPart does nothing for a request that is too small for parts.
+func (d *produceDecoder) endPart() {
+	if d.err == nil && d.submitPart != nil && len(d.body.batches) > 0 {
+		d.err, d.body.batches = d.submitPart(d.body), nil
+		d.keptBytes = d.received.reservedBytes
+	}
+}
+
+// reserveMemory waits for memory that is in use, and reads nothing meanwhile.
 func (d *produceDecoder) reserveMemory(byteCount int) error {
+	headroomBytes := 0
+	if byteCount >= budget.UnreservedBytes {
+		headroomBytes = d.memory.headroomBytes
+	}
 	if d.body.acks != 0 {
-		return d.received.reserveMemory(d.memory, byteCount)
+		if d.received.reserveSpareMemory(d.memory, byteCount, headroomBytes) == nil {
+			return nil
+		}
+		if d.endPart(); d.err != nil {
+			return d.err
+		}
 	}
-	if err := d.memory.reserveWithHeadroom(byteCount); err != nil {
-		return err
+	err := d.received.awaitMemory(d.memory, byteCount, headroomBytes)
+	if err != nil && d.body.acks != 0 {
+		// The request waits no more, so it needs no headroom.
+		err = d.received.reserveSpareMemory(d.memory, byteCount, 0)
 	}
-	d.received.reservedBytes += byteCount
-	return d.restartTimeout()
+	if d.restartTimeout != nil {
+		d.err = cmp.Or(d.err, d.restartTimeout())
+	}
+	return err
 }
 
 // readString returns "" for null.

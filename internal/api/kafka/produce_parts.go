@@ -9,11 +9,16 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/budget"
 )
 
 // kafkajs repeats a whole Produce if one of its batches finds no memory, so every request must fit an idle member.
 // A large one is therefore processed in parts. Each part frees its memory before the next starts, and one response answers all.
-// Such a request must not wait for memory: it holds its remaining batches, so several waiters would deadlock.
+//
+// A request that finds no memory finishes its part, and then waits. Two rules keep the waiters from deadlocking:
+//  1. A batch is read only while connectionMemory.headroomBytes stay free, and a request that waits for that holds no batch.
+//  2. A request that holds batches waits only for appends that fit that headroom, and holds no appends meanwhile.
 
 // The shares are multiples of connectionMemory.headroomBytes. The last of the headroomDivisor shares stays free for the response and for other clients.
 const (
@@ -34,7 +39,7 @@ func (c *connection) checkAddedBytes(pending *pendingBatch, addedBytes int) erro
 	if pending.omitsAnswer {
 		maxBytes = headroomDivisor*c.memory.headroomBytes - len(pending.encoded)
 	}
-	if !pending.isSplit || addedBytes <= maxBytes {
+	if !pending.plan.IsSplit || addedBytes <= maxBytes {
 		return nil
 	}
 	return fmt.Errorf("the batch of %d records with request IDs needs %d bytes of memory, and this gateway allows %d; send smaller batches, or raise its --memory-limit: %w",
@@ -43,10 +48,46 @@ func (c *connection) checkAddedBytes(pending *pendingBatch, addedBytes int) erro
 
 // estimateAddedBytes returns addedBytes with next in the part. It assumes that next is split if the preceding batch is.
 func (p *pendingProduce) estimateAddedBytes(next *pendingBatch) int {
-	if len(p.batches) > 0 && p.batches[len(p.batches)-1].isSplit {
+	if len(p.batches) > 0 && p.batches[len(p.batches)-1].plan.IsSplit {
 		return p.addedBytes + next.recordCount*appendOverheadBytes
 	}
 	return p.addedBytes
+}
+
+// prepareBatch sets the appends or the error of remaining[0], the first batch that has not started. Its own error closes the connection.
+func (c *connection) prepareBatch(ctx context.Context, produce *pendingProduce, remaining []*pendingBatch) error {
+	received, pending := produce.received, remaining[0]
+	if !pending.omitsAnswer && produce.estimateAddedBytes(pending) > c.memory.headroomBytes {
+		if err := c.finishPart(ctx, produce); err != nil {
+			return err
+		}
+		if err := c.renewDeadline(ctx, received, remaining); err != nil {
+			return err
+		}
+	}
+	if pending.err != nil {
+		return nil
+	}
+	pending.err = c.prepareAppends(ctx, received, pending)
+	missingBytes := pending.getMissingBytes()
+	// A batch with acks=0 that exceeds the headroom is alone in its request.
+	if !errors.Is(pending.err, budget.ErrMemoryExhausted) || missingBytes <= 0 || missingBytes > c.memory.headroomBytes && !pending.omitsAnswer {
+		return nil
+	}
+	if !pending.omitsAnswer && len(produce.batches) > 0 {
+		if err := c.finishPart(ctx, produce); err != nil {
+			return err
+		}
+	}
+	if pending.err = received.awaitMemory(&c.memory, missingBytes, 0); pending.err != nil {
+		return nil
+	}
+	pending.addedBytes = missingBytes
+	if err := c.renewDeadline(ctx, received, remaining); err != nil || pending.err != nil {
+		return err
+	}
+	pending.err = c.prepareAppends(ctx, received, pending)
+	return nil
 }
 
 // finishPart waits until the responder has the results of produce.batches, and then frees their memory.
@@ -85,7 +126,7 @@ func (c *connection) renewDeadline(ctx context.Context, received *request, remai
 	return nil
 }
 
-// receiveAcknowledgedParts reads the batches of a large Produce without acks=0. It finishes all but the
+// receiveAcknowledgedParts reads the batches of a Produce above maxPartBytes without acks=0. It finishes all but the
 // last part, which it leaves in produce.body. Each part has its own deadlines, as if it were a request.
 func (c *connection) receiveAcknowledgedParts(ctx context.Context, produce *pendingProduce) error {
 	recordPartArrival := func() error {
@@ -93,7 +134,11 @@ func (c *connection) receiveAcknowledgedParts(ctx context.Context, produce *pend
 		return c.recordArrival(produce.received)
 	}
 	decoder := produce.body.unreadBatches
-	decoder.partBytes = c.memory.headroomBytes
+	decoder.partBytes, decoder.recordProgress = maxProduceBytes, c.memory.renewReservation
+	if decoder.remainingBytes > maxBufferedShares*c.memory.headroomBytes {
+		decoder.partBytes = c.memory.headroomBytes
+	}
+	decoder.restartTimeout = func() error { return c.setReadTimeout(ctx, transferTimeout) }
 	decoder.submitPart = func(produceRequest) error {
 		if err := recordPartArrival(); err != nil {
 			return err
@@ -101,7 +146,7 @@ func (c *connection) receiveAcknowledgedParts(ctx context.Context, produce *pend
 		if err := c.startBatches(ctx, produce); err != nil {
 			return err
 		}
-		return cmp.Or(c.finishPart(ctx, produce), c.setReadTimeout(ctx, transferTimeout))
+		return cmp.Or(c.finishPart(ctx, produce), decoder.restartTimeout())
 	}
 	decoder.decodeBatches()
 	return cmp.Or(decoder.err, recordPartArrival())

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	kafkaproducer "github.com/quorlog/quorlog/internal/api/kafka/producer"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -106,7 +107,7 @@ func TestLaterPartHasItsOwnDeadlineAndEpochCheck(t *testing.T) {
 			time.Sleep(minRenewalInterval)
 			partEndTime = time.Now()
 		})
-		if strings.HasPrefix(request.RequestID, requestIDPrefix) && deadline.Before(partEndTime.Add(service.DefaultTimeout)) {
+		if strings.HasPrefix(request.RequestID, event.KafkaBatchIDPrefix) && deadline.Before(partEndTime.Add(service.DefaultTimeout)) {
 			t.Errorf("the deadline of %s started before the end of the first part", request.RequestID)
 		}
 		log.Append(request, deadline, callback)
@@ -118,8 +119,8 @@ func TestLaterPartHasItsOwnDeadlineAndEpochCheck(t *testing.T) {
 	conn := dialNewServer(t, config)
 	conn.sendRequest(body)
 	<-isStarted
-	fenced := newProducerRun(runKey{"wide", fencedPartition}, new(kmsg.RecordBatch), nil)
-	_, err := config.Store.LocateBatch(t.Context(), fenced.getProducerKey(), kafkastate.BatchHeader{Epoch: 1})
+	fenced := kafkaproducer.NewIdentity("wide", fencedPartition, kafkaproducer.Header{}, nil)
+	_, err := config.Store.LocateBatch(t.Context(), fenced.Key, kafkastate.BatchHeader{Epoch: 1})
 	close(isFenced)
 	requireNoError(t, err)
 	results := conn.readResponse(kmsg.Produce).(*kmsg.ProduceResponse).Topics[0].Partitions

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/semaphore"
 
+	kafkaproducer "github.com/quorlog/quorlog/internal/api/kafka/producer"
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/api/metrics"
@@ -82,7 +83,7 @@ func TestNewEpochFencesTheOldOneOnEveryGateway(t *testing.T) {
 	paused := dialNewServer(t, config)
 	paused.sendBatch(testBatch{}, "a").expectOffset(0)
 	dialNewServer(t, config).sendBatch(testBatch{epoch: 1}, "b").expectOffset(1)
-	time.Sleep(maxBatchGap)
+	time.Sleep(kafkaproducer.MaxBatchGap)
 	paused.sendBatch(testBatch{sequence: 1}, "b").expectProduceError(kerr.InvalidProducerEpoch)
 	paused.sendBatch(testBatch{}, "a").expectOffset(0)
 	paused.sendBatch(testBatch{sequence: 1}, "b").expectProduceError(kerr.InvalidProducerEpoch)
@@ -160,7 +161,7 @@ func TestInvalidBatchDoesNotMakeAnEarlierFailureFinal(t *testing.T) {
 			callbacks = append(callbacks, callback)
 		})
 		config.Registry = metrics.NewRegistry()
-		c := &connection{server: newServer(config), producerRuns: map[runKey]*producerRun{}, splitWindow: semaphore.NewWeighted(splitWindowBytes)}
+		c := &connection{server: newServer(config), splitWindow: semaphore.NewWeighted(splitWindowBytes)}
 		c.memory.reservation = config.Backend.Resources.ClientMemory.NewReservation(nil)
 		t.Cleanup(c.memory.reservation.Release)
 		var responders []respondFunc

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	kafkaproducer "github.com/quorlog/quorlog/internal/api/kafka/producer"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -19,9 +20,6 @@ import (
 // kafkajs builds each attempt anew. After an error it takes its sequences back, so the next batch may have them with
 // other boundaries, and it selects the partition of a record without a key again. The checks of this file apply to
 // all clients with quirkRebuildsRetries.
-
-// sequenceRange has the sequences from first up to, and excluding, end.
-type sequenceRange struct{ first, end kafkastate.Sequence }
 
 // lookupBudget divides maxOverlapRounds among the batches of a Produce.
 type lookupBudget struct{ batchCount, usedRoundCount int }
@@ -37,12 +35,11 @@ func (b *lookupBudget) takeLookups(requestedCount int) int {
 // A request ID has only the last sequence, so this looks up each one that such a batch can have, within the request's budget.
 // The leader refuses any overlap with a batch that it has seen since its start, so this covers the older ones.
 func (c *connection) checkOverlap(ctx context.Context, received *request, pending *pendingBatch) error {
-	run := pending.run
-	checked := sequenceRange{run.nextSequence, run.nextSequence + kafkastate.Sequence(pending.recordCount)}
-	if !c.client.quirks.has(quirkRebuildsRetries) || !run.isIdempotent() || pending.isSplit || run.position.Sequence > 0 || checked == run.checkedRange {
+	run, checked := pending.run, pending.plan.Sequences
+	if !c.client.quirks.has(quirkRebuildsRetries) || pending.plan.MaxOverlapCount == 0 {
 		return nil
 	}
-	lookupCount := received.overlapBudget.takeLookups(max(run.maxRecordCount, pending.recordCount))
+	lookupCount := received.overlapBudget.takeLookups(pending.plan.MaxOverlapCount)
 	if lookupCount == 0 {
 		return nil
 	}
@@ -55,15 +52,15 @@ func (c *connection) checkOverlap(ctx context.Context, received *request, pendin
 	}
 	ends := make([]kafkastate.Sequence, lookupCount)
 	for i := range ends {
-		ends[i] = checked.first + kafkastate.Sequence(i+1)
+		ends[i] = checked.First + kafkastate.Sequence(i+1)
 	}
 	lookups, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	callConcurrently(ends, func(end kafkastate.Sequence) {
-		if end == checked.end || lookups.Err() != nil {
+		if end == checked.End || lookups.Err() != nil {
 			return
 		}
-		if _, err := c.findRequest(lookups, run.formatRequestID(end)); err == nil {
+		if _, err := c.findRequest(lookups, run.FormatRequestID(end)); err == nil {
 			fail(errSequenceReused)
 		} else if !errors.Is(err, problem.NotFound) {
 			fail(err)
@@ -72,19 +69,19 @@ func (c *connection) checkOverlap(ctx context.Context, received *request, pendin
 	err := context.Cause(lookups)
 	if errors.Is(err, errSequenceReused) {
 		// The other batch may be a successor of this one, which was then stored before it.
-		if _, err = c.findRequest(ctx, run.formatRequestID(checked.end)); errors.Is(err, problem.NotFound) {
+		if _, err = c.findRequest(ctx, run.FormatRequestID(checked.End)); errors.Is(err, problem.NotFound) {
 			return errSequenceReused
 		}
 	}
 	// The append may now miss its deadline, so its retry must not repeat the lookups.
 	if err == nil && time.Since(received.arrivalTime) > service.DefaultTimeout/2 {
-		run.checkedRange = checked
+		run.update(func(run *kafkaproducer.Run) { run.RecordOverlapCheck(checked) })
 	}
 	return err
 }
 
 // repartitionDetector recognizes a client that sends the retry of a refused record to another partition. Such a client would
-// get errOrderUnconfirmed for every attempt, and it does not order its retries, so that error gains nothing.
+// get kafkaproducer.ErrOrderUnconfirmed for every attempt, and it does not order its retries, so that error gains nothing.
 type repartitionDetector struct {
 	// refusedPartitions has the partition of one request ID of each refused batch.
 	refusedPartitions map[string]runKey

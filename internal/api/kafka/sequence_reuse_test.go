@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	kafkaproducer "github.com/quorlog/quorlog/internal/api/kafka/producer"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/api/metrics"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -138,7 +139,7 @@ func (pausedSocket) SetReadDeadline(time.Time) error { return nil }
 
 func TestPausedGatewayDoesNotStoreABatchUnderALaterWrap(t *testing.T) {
 	const wrapRecordCount = 1 << 31
-	for _, pause := range []time.Duration{2 * maxBatchGap, 2 * idleTimeout} {
+	for _, pause := range []time.Duration{2 * kafkaproducer.MaxBatchGap, 2 * idleTimeout} {
 		synctest.Test(t, func(t *testing.T) {
 			log := servicetest.NewLog()
 			config := newConfig(log)
@@ -158,7 +159,7 @@ func TestPausedGatewayDoesNotStoreABatchUnderALaterWrap(t *testing.T) {
 				requireNoError(t, err)
 			}
 			for _, lastSequence := range []int64{1, wrapRecordCount} {
-				stored, err := event.NewReservedAppend(fmt.Sprint(requestIDPrefix, "0/0/", lastSequence), "", event.Event{Data: []byte("b")})
+				stored, err := event.NewReservedAppend(fmt.Sprint(event.KafkaBatchIDPrefix, "0/0/", lastSequence), "", event.Event{Data: []byte("b")})
 				requireNoError(t, err)
 				log.CommitBatch(stored)
 			}

@@ -54,8 +54,8 @@ type server struct {
 	topicList         *topicList
 	savedTimeSearches *lru.Cache[timeSearchKey, timeSearchProgress]
 	bypassVerdicts    *lru.Cache[routingKey, bypassVerdict]
-	// acknowledgedEnds has, by producerRun.idPrefix, the endSequence of the last split batch that any connection has acknowledged.
-	acknowledgedEnds *lru.Cache[string, kafkastate.Sequence]
+	// storedEnds has, by kafkaproducer.Identity.IDPrefix, the StoredEnd of the last split batch that any connection has acknowledged.
+	storedEnds *lru.Cache[string, kafkastate.Sequence]
 	// comparisonMemory covers the reads of compareResends. It is apart from ClientMemory, which the batches that wait for those reads can fill.
 	comparisonMemory *budget.Budget
 }
@@ -64,7 +64,7 @@ func newServer(config Config) *server {
 	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}, topicList: newTopicList(config.Backend.TopicRegistry)}
 	s.savedTimeSearches, _ = lru.New[timeSearchKey, timeSearchProgress](maxSavedTimeSearches) // The size is positive.
 	s.bypassVerdicts, _ = lru.New[routingKey, bypassVerdict](maxTrackedClients)
-	s.acknowledgedEnds, _ = lru.New[string, kafkastate.Sequence](maxAcknowledgedEnds)
+	s.storedEnds, _ = lru.New[string, kafkastate.Sequence](maxStoredEnds)
 	s.comparisonMemory = &budget.Budget{Limit: config.Backend.Resources.ClientMemory.Limit / comparisonMemoryDivisor, Granularity: budget.UnreservedBytes, EvictionAge: overloadTimeout}
 	s.topology.inspectBroker = config.InspectBroker
 	s.Losses, s.SharedKeys = cmp.Or(s.Losses, new(LossReport)), cmp.Or(s.SharedKeys, new(SharedKeyDetector))

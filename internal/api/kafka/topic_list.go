@@ -2,6 +2,7 @@ package kafkaapi
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
@@ -15,6 +16,8 @@ type topicList struct {
 	registry service.TopicRegistry
 	// topicsByID points to an immutable map.
 	topicsByID atomic.Pointer[map[topicID]service.Topic]
+	// foundNames has the topics that findTopic has returned.
+	foundNames sync.Map
 }
 
 func newTopicList(registry service.TopicRegistry) *topicList {
@@ -51,6 +54,12 @@ func (l *topicList) loadTopics(ctx context.Context) (map[topicID]service.Topic, 
 
 func (l *topicList) getTopicsByID() map[topicID]service.Topic { return *l.topicsByID.Load() }
 
+// isCached reports whether the registry answers for a topic without I/O.
+func (l *topicList) isCached(name string) bool {
+	_, exists := l.foundNames.Load(name)
+	return exists
+}
+
 // topicLookup finds the topics of one request. It loads the whole list once that is cheaper than a call for each topic.
 type topicLookup struct {
 	list          *topicList
@@ -70,5 +79,9 @@ func (l *topicLookup) findTopic(ctx context.Context, name string) (service.Topic
 			return service.Topic{}, problem.NotFound
 		}
 	}
-	return l.list.registry.GetTopic(ctx, name)
+	found, err := l.list.registry.GetTopic(ctx, name)
+	if err == nil {
+		l.list.foundNames.LoadOrStore(name, nil)
+	}
+	return found, err
 }

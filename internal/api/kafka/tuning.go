@@ -6,6 +6,8 @@ import "time"
 const (
 	// maxPipelinedRequests exceeds the five of an idempotent producer.
 	maxPipelinedRequests = 32
+	// maxCoalescedBytes bounds the responses that share one write. No reservation covers them.
+	maxCoalescedBytes = 4 << 10
 	// maxSmallQueryBytes bounds the requests that are charged only for their length, and so all but Produce and those of requestLayouts.
 	maxSmallQueryBytes = 64 << 10
 	// maxLargeQueryBytes bounds those of requestLayouts. It holds a Fetch of 500,000 partitions.
@@ -36,17 +38,13 @@ const (
 const (
 	// maxProduceBytes exceeds the 100 MiB that franz-go and sarama put in a request by default.
 	maxProduceBytes = 128 << 20
-	// maxAcknowledgedEnds bounds the partitions of producers that can reconnect without a refusal by checkOrder.
-	maxAcknowledgedEnds = maxPartitionsPerConnection
+	// maxStoredEnds bounds the partitions of producers that can reconnect without a refusal by checkOrder.
+	maxStoredEnds = maxPartitionsPerConnection
 	// appendOverheadBytes is charged for each batch and each append, beyond its payload.
 	appendOverheadBytes = 512
 	// splitWindowBytes bounds the unanswered appends of a connection's split batches. With their overhead, it stays within
 	// the default window of a client in package admission.
 	splitWindowBytes = 2 << 20
-	// maxBatchGap is the interval between two batches after which the producer's entry is read again.
-	// Otherwise a gateway that was paused would store what waited in its sockets, although the
-	// producer has since abandoned those batches and taken a new epoch.
-	maxBatchGap = 2 * time.Second
 	// maxOverlapRounds bounds the rounds of maxConcurrentCalls lookups in checkOverlap for one Produce. They count against the
 	// deadline of its appends, and kafkajs stores records twice if only some batches of a request miss that.
 	maxOverlapRounds = 16

@@ -17,6 +17,7 @@ package kafkagroup
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"math"
@@ -28,6 +29,7 @@ import (
 
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -74,6 +76,28 @@ func (c *Coordinator) FindCoordinator(ctx context.Context, groupName string) (na
 		return "", entry, kerr.CoordinatorNotAvailable
 	}
 	return name, entry, nil
+}
+
+// NameCoordinator is FindCoordinator for a client. While the whole cluster lacks a quorum, it names the likeliest member,
+// which answers only for a group that it has loaded. This prevents:
+//  1. A commit fails for lack of a quorum, so the consumer forgets its coordinator.
+//  2. It can find none, so its heartbeats fail, and it gives its partitions up.
+//  3. It may join again only after each commit that it has queued meanwhile.
+func (c *Coordinator) NameCoordinator(ctx context.Context, groupName string) (string, error) {
+	name, _, err := c.FindCoordinator(ctx, groupName)
+	if !errors.Is(err, problem.NoQuorum) || c.config.IsPartitioned != nil && c.config.IsPartitioned() {
+		return name, err
+	}
+	var assumed kafkastate.GroupEntry
+	c.mutex.Lock()
+	if c.groups[groupName] != nil {
+		assumed.CoordinatorName = c.config.Name
+	}
+	c.mutex.Unlock()
+	if name = c.selectCoordinator(groupName, assumed); name == "" {
+		return "", err
+	}
+	return name, nil
 }
 
 // selectCoordinator is FindCoordinator for a known entry. It returns "" if there is no candidate.

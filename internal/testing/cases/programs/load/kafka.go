@@ -99,10 +99,13 @@ func runKafkaProducer(index int) {
 
 func runKafkaConsumer(view *kafkaView) {
 	options := []kgo.Opt{kgo.ConsumeTopics(view.topic), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.FetchMaxWait(500 * time.Millisecond)}
+	name := fmt.Sprint(view.name, rand.Int())
 	if view.isGroup {
+		trace := newGroupTrace(name)
+		options = append(options, kgo.WithLogger(trace), kgo.WithHooks(trace))
 		options = append(options, kgo.ConsumerGroup(view.name), kgo.SessionTimeout(6*time.Second), kgo.RebalanceTimeout(6*time.Second), kgo.HeartbeatInterval(time.Second), kgo.AutoCommitInterval(time.Second))
 	}
-	consumer := newKafkaClient(fmt.Sprint(view.name, rand.Int()), options...)
+	consumer := newKafkaClient(name, options...)
 	for readerContext.Err() == nil {
 		fetches := consumer.PollFetches(readerContext)
 		fetches.EachError(func(topic string, partition int32, err error) {
