@@ -5,5 +5,5 @@
 - **Cause:** Hold and wait. A request waited for the memory of one batch's appends while it held its remaining encoded batches, and could not be evicted. Decoders left an eighth of the memory free, but a batch may need five eighths.
 - **Fix:** That fix is undone. A request with acknowledgements gets a refusal at once if the memory is in use, and can be evicted. The fixes of hang-142, hang-161 and hang-210 remain.
   More headroom would not exclude the deadlock, because requests that are read whole also hold batches without passing that check.
-- **Cost:** hang-211 is open again.
+- **Cost:** hang-211 was open again, until its second fix.
 - **Tests:** `TestRequestInPartsDoesNotWaitForMemory` and the case `kafka_requests_in_parts_block_each_other`.

@@ -39,7 +39,10 @@ type connection struct {
 	throttle      throttle
 
 	// These fields belong to the receiver.
-	reader       *bufio.Reader
+	reader *bufio.Reader
+	// frame and decoder are reused for each request.
+	frame        frameReader
+	decoder      produceDecoder
 	login        login
 	runs         runTable
 	repartitions repartitionDetector

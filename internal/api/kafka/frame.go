@@ -64,16 +64,21 @@ func (r *request) decodeHeader(fields *kbin.Reader) {
 	if clientID := fields.NullableString(); clientID != nil {
 		r.clientID = *clientID
 	}
-	if body := r.key.Request(); body != nil {
+	if r.key == kmsg.Produce {
+		r.isFlexible = (&kmsg.ProduceRequest{Version: r.version}).IsFlexible() // This allocates nothing.
+	} else if body := r.key.Request(); body != nil {
 		body.SetVersion(r.version)
-		if r.isFlexible = body.IsFlexible(); r.isFlexible {
-			kmsg.SkipTags(fields)
-		}
+		r.isFlexible = body.IsFlexible()
+	}
+	if r.isFlexible {
+		kmsg.SkipTags(fields)
 	}
 }
 
 // readRequest returns a request with every error after the request's first bytes. It may have only its key.
 func (c *connection) readRequest(ctx context.Context) (*request, error) {
+	// An idle connection must not keep the last request alive.
+	c.decoder = produceDecoder{lastString: c.decoder.lastString}
 	if err := c.setReadTimeout(ctx, idleTimeout); err != nil {
 		return nil, err
 	}
@@ -87,7 +92,8 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 	if err := c.checkRequestLength(received.key, length); err != nil {
 		return received, err
 	}
-	frame := &frameReader{source: c.reader, remainingBytes: lengthBytes + length}
+	frame := &c.frame
+	*frame = frameReader{source: c.reader, remainingBytes: lengthBytes + length}
 	if c.reader.Buffered() < frame.remainingBytes {
 		frame.err = c.setReadTimeout(ctx, transferTimeout)
 	}
@@ -99,7 +105,8 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 		frame.readFields(received.decodeHeader)
 	}
 	if received.key == kmsg.Produce {
-		received.produce = (&produceDecoder{frameReader: frame, received: received, memory: &c.memory}).decodeRequest()
+		c.decoder.frameReader, c.decoder.received, c.decoder.memory = frame, received, &c.memory
+		received.produce = c.decoder.decodeRequest()
 		c.metadataDelay.recordProduce(received.produce.acks, received.produce.timeout)
 		if c.unacknowledgedClientID = nil; received.produce.acks == 0 && frame.err == nil {
 			c.unacknowledgedClientID = new(received.clientID)

@@ -15,6 +15,8 @@ type frameReader struct {
 	err            error
 	// recordProgress, unless nil, follows each maxPartBytes of readBytes.
 	recordProgress func()
+	// fields would be allocated for each readFields as a local variable.
+	fields kbin.Reader
 }
 
 // readFields consumes what decode reads, which must fit the buffer of source and must not alias it.
@@ -24,10 +26,10 @@ func (f *frameReader) readFields(decode func(*kbin.Reader)) {
 	}
 	var buffered []byte
 	if buffered, f.err = f.source.Peek(min(f.remainingBytes, f.source.Size())); f.err == nil {
-		fields := kbin.Reader{Src: buffered}
-		decode(&fields)
-		f.err = fields.Complete()
-		f.discardBytes(len(buffered) - len(fields.Src))
+		f.fields = kbin.Reader{Src: buffered}
+		decode(&f.fields)
+		f.err = f.fields.Complete()
+		f.discardBytes(len(buffered) - len(f.fields.Src))
 	}
 }
 

@@ -101,7 +101,8 @@ func (c *connection) sendFrame(ctx context.Context, received *request, frame []b
 		return nil
 	}
 	if len(c.coalescedFrames) > 0 {
-		frame, c.coalescedFrames = append(c.coalescedFrames, frame...), nil
+		frame = append(c.coalescedFrames, frame...)
+		c.coalescedFrames = c.coalescedFrames[:0]
 	}
 	return c.writeFrames(ctx, frame)
 }

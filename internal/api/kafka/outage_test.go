@@ -36,7 +36,7 @@ func dialInterruptibleServer(t *testing.T) (*testConn, *interruptibleState) {
 
 func TestConsumerFindsItsCoordinatorAndKeepsItsSessionWithoutAQuorum(t *testing.T) {
 	conn, state := dialInterruptibleServer(t)
-	joined := conn.joinStatically("pod-0")
+	joined := conn.joinStatically("pod-1")
 	state.lacksQuorum.Store(true)
 	found := conn.roundTrip(&kmsg.FindCoordinatorRequest{CoordinatorKeys: []string{"billing"}}).(*kmsg.FindCoordinatorResponse).Coordinators[0]
 	if requireCode(t, found.ErrorCode, nil); found.Host != "gateway-1" {
@@ -50,7 +50,7 @@ func TestConsumerFindsItsCoordinatorAndKeepsItsSessionWithoutAQuorum(t *testing.
 
 func TestQueuedCommitsOfARemovedConsumerNeedOneLeaderRead(t *testing.T) {
 	conn, state := dialInterruptibleServer(t)
-	joined := conn.joinStatically("pod-0")
+	joined := conn.joinStatically("pod-1")
 	commit := func(memberID string) int16 {
 		return conn.roundTrip(&kmsg.OffsetCommitRequest{
 			Group: "billing", Generation: joined.Generation, MemberID: memberID,

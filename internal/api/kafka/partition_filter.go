@@ -32,7 +32,7 @@ type partitionFilter struct {
 	first  runKey
 	others map[runKey]bool
 	// lastTopic and lastError are the result for the topic that was named last.
-	lastTopic *service.Topic
+	lastTopic service.Topic
 	lastError error
 	// unknownIDError is set once topics has been refreshed.
 	unknownIDError error
@@ -70,12 +70,12 @@ func (f *partitionFilter) admitTopic(ctx context.Context, name string) (service.
 }
 
 func (f *partitionFilter) admitPartition(ctx context.Context, topicName string, index int32) (partition, error) {
-	if f.lastTopic == nil || f.lastTopic.Name != topicName {
+	if f.lastTopic.Name != topicName || topicName == "" {
 		found, err := f.admitTopic(ctx, topicName)
 		found.Name = topicName
-		f.lastTopic, f.lastError = &found, err
+		f.lastTopic, f.lastError = found, err
 	}
-	selected := partition{*f.lastTopic, event.Partition(index)}
+	selected := partition{f.lastTopic, event.Partition(index)}
 	switch count := selected.topic.PartitionCount; {
 	case f.lastError != nil:
 		return partition{}, f.lastError

@@ -20,7 +20,7 @@ var errEmptyProduce = errors.New("the Produce has no partitions")
 // serveInitProducerID needs no coordination, because an ID has 63 random bits.
 func (c *connection) serveInitProducerID(_ context.Context, received *request, body *kmsg.InitProducerIDRequest) kmsg.Response {
 	err := received.authorizationError
-	if isTransactional(body.TransactionalID) {
+	if body.TransactionalID != nil && *body.TransactionalID != "" {
 		err = errTransaction
 	}
 	if err != nil {
@@ -29,15 +29,11 @@ func (c *connection) serveInitProducerID(_ context.Context, received *request, b
 	return &kmsg.InitProducerIDResponse{ProducerID: rand.Int64()}
 }
 
-func isTransactional(transactionalID *string) bool {
-	return transactionalID != nil && *transactionalID != ""
-}
-
 // pendingProduce belongs to the receiver until its last part is queued.
 type pendingProduce struct {
 	received *request
 	body     *produceRequest
-	filter   *partitionFilter
+	filter   partitionFilter
 	// results answers the batches of the finished parts.
 	results []batchResult
 	// batches is the current part. Its appends take addedBytes of received.reservedBytes beyond its encodedBytes.
@@ -53,7 +49,7 @@ type batchResult struct {
 }
 
 func (c *connection) startProduce(ctx context.Context, received *request) (respondFunc, error) {
-	produce := &pendingProduce{received: received, body: received.produce, filter: c.newPartitionFilter(received)}
+	produce := &pendingProduce{received: received, body: received.produce, filter: *c.newPartitionFilter(received)}
 	received.produce = nil
 	acks := produce.body.acks
 	if acks != 0 && produce.body.unreadBatches != nil {
@@ -125,7 +121,7 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 
 func (s *server) checkProduce(body *produceRequest) error {
 	switch {
-	case isTransactional(body.transactionalID):
+	case body.transactionalID != "":
 		return errTransaction
 	case body.acks < -1 || body.acks > 1:
 		return kerr.InvalidRequiredAcks

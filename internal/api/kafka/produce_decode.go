@@ -13,7 +13,7 @@ import (
 
 // produceRequest is the body of a Produce.
 type produceRequest struct {
-	transactionalID *string
+	transactionalID string
 	acks            int16
 	timeout         time.Duration
 	batches         []producedBatch
@@ -44,6 +44,8 @@ type produceDecoder struct {
 	// submitPart, unless nil, takes the decoded batches before the request's reservation exceeds keptBytes by partBytes.
 	submitPart func(part produceRequest) error
 	partBytes  int
+	// lastString is the last result of readString on this connection, which is usually the next topic too.
+	lastString string
 	// keptBytes is what the results of earlier parts take.
 	keptBytes int
 	// restartTimeout, unless nil, follows each reservation with acks=0 and each wait, so that transferTimeout excludes the member's waits.
@@ -53,7 +55,7 @@ type produceDecoder struct {
 func (d *produceDecoder) decodeRequest() *produceRequest {
 	d.readFields(func(fields *kbin.Reader) {
 		if d.received.version >= 3 {
-			d.body.transactionalID = new(d.readString(fields))
+			d.body.transactionalID = d.readString(fields)
 		}
 		d.body.acks, d.body.timeout, d.topicCount = fields.Int16(), time.Duration(fields.Int32())*time.Millisecond, d.received.readLength(fields)
 	})
@@ -138,7 +140,14 @@ func (d *produceDecoder) reserveMemory(byteCount int) error {
 
 // readString returns "" for null.
 func (d *produceDecoder) readString(fields *kbin.Reader) string {
-	return string(fields.Span(d.received.readStringLength(fields)))
+	text := fields.Span(d.received.readStringLength(fields))
+	if len(text) == 0 {
+		return ""
+	}
+	if string(text) != d.lastString {
+		d.lastString = string(text)
+	}
+	return d.lastString
 }
 
 func (d *produceDecoder) skipTags() {
