@@ -28,16 +28,18 @@ type partitionFilter struct {
 	topics   topicLookup
 	received *request
 	deadline time.Time
-	admitted map[partition]bool
+	// first and others are the admitted partitions. Most requests of producers need no map.
+	first  runKey
+	others map[runKey]bool
 	// lastTopic and lastError are the result for the topic that was named last.
-	lastTopic *service.Topic
+	lastTopic service.Topic
 	lastError error
 	// unknownIDError is set once topics has been refreshed.
 	unknownIDError error
 }
 
 func (s *server) newPartitionFilter(received *request) *partitionFilter {
-	return &partitionFilter{topics: topicLookup{list: s.topicList}, received: received, deadline: time.Now().Add(registryTimeout), admitted: map[partition]bool{}}
+	return &partitionFilter{topics: topicLookup{list: s.topicList}, received: received, deadline: time.Now().Add(registryTimeout)}
 }
 
 func (f *partitionFilter) findTopicName(ctx context.Context, id topicID) (string, error) {
@@ -55,6 +57,9 @@ func (f *partitionFilter) admitTopic(ctx context.Context, name string) (service.
 	if err := cmp.Or(f.received.authorizationError, f.received.authorizeTopic(name), validateTopicName(name)); err != nil {
 		return service.Topic{}, err
 	}
+	if f.topics.list.isCached(name) {
+		return f.topics.list.registry.GetTopic(ctx, name)
+	}
 	ctx, cancel := context.WithDeadline(ctx, f.deadline)
 	defer cancel()
 	found, err := f.topics.findTopic(ctx, name)
@@ -65,20 +70,34 @@ func (f *partitionFilter) admitTopic(ctx context.Context, name string) (service.
 }
 
 func (f *partitionFilter) admitPartition(ctx context.Context, topicName string, index int32) (partition, error) {
-	if f.lastTopic == nil || f.lastTopic.Name != topicName {
+	if f.lastTopic.Name != topicName || topicName == "" {
 		found, err := f.admitTopic(ctx, topicName)
 		found.Name = topicName
-		f.lastTopic, f.lastError = &found, err
+		f.lastTopic, f.lastError = found, err
 	}
-	selected := partition{*f.lastTopic, event.Partition(index)}
+	selected := partition{f.lastTopic, event.Partition(index)}
 	switch count := selected.topic.PartitionCount; {
 	case f.lastError != nil:
 		return partition{}, f.lastError
 	case index < 0 || int(index) >= count:
 		return partition{}, fmt.Errorf("topic %q has no partition %d; use 0 to %d: %w", topicName, index, count-1, kerr.UnknownTopicOrPartition)
-	case f.admitted[selected]:
+	case !f.addPartition(runKey{topicName, index}):
 		return partition{}, errRepeatedPartition
 	}
-	f.admitted[selected] = true
 	return selected, nil
+}
+
+// addPartition returns false if the request has named the partition before.
+func (f *partitionFilter) addPartition(added runKey) (isNew bool) {
+	switch {
+	case f.first.topic == "":
+		f.first = added
+	case f.first == added || f.others[added]:
+		return false
+	case f.others == nil:
+		f.others = map[runKey]bool{added: true}
+	default:
+		f.others[added] = true
+	}
+	return true
 }
