@@ -54,11 +54,7 @@ func TestPlantedBugs(t *testing.T) {
 		})
 	}
 	for _, bug := range plantedAvailabilityBugs {
-		runWithMutant(t, bug.plantedBug, "sim", func(t *testing.T, binaryPath string) {
-			if !strings.Contains(runMutant(t, binaryPath, "-test.run=^"+bug.testName+"$"), "--- FAIL: "+bug.testName) {
-				t.Fatalf("%s passes", bug.testName)
-			}
-		})
+		requireFailureOfMutant(t, bug.plantedBug, "sim", bug.testName)
 	}
 	runWithMutant(t, plantedFailoverRace, "sim", func(t *testing.T, binaryPath string) {
 		if !strings.Contains(runMutant(t, binaryPath, "-test.run=^TestSeeds$", fmt.Sprint("-seeds=", *seedCount)), " still follows ") {
@@ -66,6 +62,7 @@ func TestPlantedBugs(t *testing.T) {
 		}
 	})
 	checkPlantedGroupBugs(t)
+	checkPlantedBlockBugs(t)
 	checkPlantedRestoreBugs(t)
 	checkPlantedTrimBugs(t)
 	for _, bug := range plantedDriverBugs {
@@ -103,6 +100,14 @@ func runWithMutant(t *testing.T, bug plantedBug, packageName string, check func(
 		if *isMutationEnabled {
 			t.Parallel()
 			check(t, buildMutant(t, packageName, sourcePath, strings.Replace(string(source), bug.original, bug.replacement, 1)))
+		}
+	})
+}
+
+func requireFailureOfMutant(t *testing.T, bug plantedBug, packageName, testName string) {
+	runWithMutant(t, bug, packageName, func(t *testing.T, binaryPath string) {
+		if !strings.Contains(runMutant(t, binaryPath, "-test.run=^"+testName+"$"), "--- FAIL: "+testName) {
+			t.Fatalf("%s passes", testName)
 		}
 	})
 }

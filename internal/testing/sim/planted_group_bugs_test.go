@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"strings"
-	"testing"
-)
+import "testing"
 
 // plantedGroupBugs break the rules of the Kafka coordinator. Each must fail the named test of its package.
 var plantedGroupBugs = map[string]plantedBug{
@@ -23,10 +20,6 @@ var plantedGroupBugs = map[string]plantedBug{
 
 func checkPlantedGroupBugs(t *testing.T) {
 	for testName, bug := range plantedGroupBugs {
-		runWithMutant(t, bug, "../api/kafka/group", func(t *testing.T, binaryPath string) {
-			if !strings.Contains(runMutant(t, binaryPath, "-test.run=^"+testName+"$"), "--- FAIL: "+testName) {
-				t.Fatalf("%s did not fail", testName)
-			}
-		})
+		requireFailureOfMutant(t, bug, "../api/kafka/group", testName)
 	}
 }

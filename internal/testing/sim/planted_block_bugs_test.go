@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"path"
+	"testing"
+)
+
+// plantedBlockBugs break the rules of blocks, in code that the simulator does not run, or against a relay that lies.
+var plantedBlockBugs = []struct {
+	plantedBug
+	testPackage, testName string
+}{
+	{plantedBug{"run-joins-distant-offsets", "write/sequencer/section.go",
+		"r.Receipt.Offset == previous.Receipt.Offset+event.Offset(previous.Receipt.Count)", "event.Offset(0) == 0"},
+		"sequencer", "TestRunEndsWhereOffsetsOrOutcomesDiffer"},
+	{plantedBug{"run-answers-a-deferred-append", "write/sequencer/section.go", "r.ID == previous.ID+1", "r.ID > previous.ID"},
+		"sequencer", "TestDeferredAppendLeavesItsBlockAndIsStatedOnce"},
+	{plantedBug{"batch-keeps-a-frame-with-other-appends", "base/event/payload_frame.go",
+		"unsafe.SliceData(payload) != unsafe.SliceData(remaining)", "unsafe.SliceData(payload) == nil"},
+		"block", "TestBatchKeepsOnlyTheFramesWhoseAppendsAreComplete"},
+	{plantedBug{"frame-may-have-trailing-bytes", "base/event/payload_frame.go", "isLast && length == len(blocks)", "isLast"},
+		"block", "TestInvalidFramesAreRejected"},
+	{plantedBug{"tag-omits-the-payload", "write/block/tag.go", "computeHash(a.payloadKey, request.Payload)", "a.payloadKey"},
+		"block", "TestRelayCannotChangeATaggedRun"},
+}
+
+func checkPlantedBlockBugs(t *testing.T) {
+	for _, bug := range plantedBlockBugs {
+		requireFailureOfMutant(t, bug.plantedBug, path.Join("../write", bug.testPackage), bug.testName)
+	}
+}
