@@ -200,8 +200,8 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 			if startedCount < len(candidates) {
 				minDelay := candidates[startedCount].minHedgeDelay
 				if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-					// The preceding candidate may be silent, so the next one needs time to answer.
-					minDelay = min(minDelay, time.Until(deadline)/2)
+					// The preceding candidate may be silent, so the next one needs time to answer. So may several more.
+					minDelay, delay = min(minDelay, time.Until(deadline)/2), min(delay, max(time.Until(deadline)/deadlineShareCount, minHedgeDelayNearDeadline))
 				}
 				delay = max(delay, minDelay)
 			}

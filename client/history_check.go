@@ -83,12 +83,21 @@ func (s *serverSet) connectVerified(ctx context.Context, preferredRole Role, ver
 		if err != nil {
 			return nil, err
 		}
-		if err = verify(ctx, opened); err == nil {
+		// A server without a leader cannot catch up, and would hold the reader for seconds in the hope of one.
+		verifyCtx, cancel := ctx, context.CancelFunc(func() {})
+		if preferredRole != service.RoleGateway && opened.isLeaderless && s.hasHealthyAlternative(opened.address) {
+			verifyCtx, cancel = context.WithTimeout(ctx, leaderlessVerificationTimeout)
+		}
+		err = verify(verifyCtx, opened)
+		isExpired := verifyCtx.Err() != nil
+		if cancel(); err == nil {
 			return opened, nil
 		}
 		opened.close()
 		if ctx.Err() != nil {
 			return nil, newConnectTimeoutError(ctx)
+		} else if isExpired {
+			err = fmt.Errorf("%w: %s follows no leader, and has not confirmed this client's history", ErrLagging, opened.address)
 		}
 		s.recordError(opened.address, err)
 		if !errors.Is(err, ErrHistoryMismatch) || mismatchedAddresses[opened.address] {

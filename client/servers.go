@@ -328,6 +328,11 @@ func (s *serverSet) prefetchAddressesLocked() {
 	}
 }
 
+// hasHealthyAlternative reports whether some server other than address has not failed recently.
+func (s *serverSet) hasHealthyAlternative(address string) bool {
+	return slices.ContainsFunc(s.listCandidates(service.RoleFollower), func(known server) bool { return known.address != address && known.failureTime.IsZero() })
+}
+
 func (s *serverSet) hasEverConnected() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

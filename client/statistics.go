@@ -13,6 +13,8 @@ type Statistics struct {
 	RetryCount int64
 	// DialCount counts connection attempts, successful or not.
 	DialCount int64
+	// AppendServer is the address that appends last connected to, or empty.
+	AppendServer string
 }
 
 type counters struct {
@@ -23,5 +25,9 @@ type counters struct {
 // GetStatistics does not block, and also works after [Client.Close].
 func (c *Client) GetStatistics() Statistics {
 	counts := &c.servers.counters
-	return Statistics{HedgeCount: counts.hedges.Load(), MoveCount: counts.moves.Load(), RetryCount: counts.retries.Load(), DialCount: counts.dials.Load()}
+	statistics := Statistics{HedgeCount: counts.hedges.Load(), MoveCount: counts.moves.Load(), RetryCount: counts.retries.Load(), DialCount: counts.dials.Load()}
+	if current := c.sessions.appendSession.Load(); current != nil {
+		statistics.AppendServer = current.address
+	}
+	return statistics
 }

@@ -29,6 +29,11 @@ const (
 	// firstHedgeDelay is how long the first connection attempt runs before the next starts beside it.
 	// The delay then doubles, because more handshakes prolong one that is slow for lack of CPU.
 	firstHedgeDelay = 150 * time.Millisecond
+	// Near a deadline, the next attempt starts after 1/deadlineShareCount of the remaining time, but not before minHedgeDelayNearDeadline.
+	deadlineShareCount        = 6
+	minHedgeDelayNearDeadline = firstHedgeDelay / 2
+	// leaderlessVerificationTimeout bounds a reader's wait for a server that has no leader, while another has not failed.
+	leaderlessVerificationTimeout = time.Second
 	// followerConnectTimeout bounds the attempt to read from a follower instead of a connected voter.
 	followerConnectTimeout = 500 * time.Millisecond
 	// handshakeWakeupCount is how often a connection attempt waits for a CPU, with a margin.

@@ -40,6 +40,8 @@ spec:
       # A Service named quorlog would otherwise set variables that start with QUORLOG_.
       enableServiceLinks: false
       automountServiceAccountToken: false
+      # It must exceed QUORLOG_DRAIN_TIMEOUT by 20 s.
+      terminationGracePeriodSeconds: 60
       securityContext: {runAsNonRoot: true, runAsUser: 65532, runAsGroup: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch, seccompProfile: {type: RuntimeDefault}}
       affinity:
         podAntiAffinity:
@@ -55,6 +57,9 @@ spec:
             - {name: QUORLOG_ROLE, value: voter}
             - {name: QUORLOG_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: QUORLOG_LISTEN, value: ":7400"}
+            # The value is empty unless the pod has this label. docs/zones.md says how it gets there.
+            - {name: QUORLOG_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
+            - {name: QUORLOG_DRAIN_TIMEOUT, value: 8s}
             - {name: QUORLOG_ADVERTISE, value: "$(QUORLOG_NAME).members.quorlog.svc:7400"}
             - {name: QUORLOG_CREDENTIALS, value: "/etc/quorlog/$(QUORLOG_NAME)"}
             - {name: QUORLOG_DATA_DIR, value: /var/lib/quorlog}
@@ -107,6 +112,8 @@ spec:
       # A Service named quorlog would otherwise set variables that start with QUORLOG_.
       enableServiceLinks: false
       automountServiceAccountToken: false
+      # It must exceed QUORLOG_DRAIN_TIMEOUT by 20 s.
+      terminationGracePeriodSeconds: 60
       securityContext: {runAsNonRoot: true, runAsUser: 65532, runAsGroup: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: quorlog
@@ -116,6 +123,9 @@ spec:
             - {name: QUORLOG_ROLE, value: gateway}
             - {name: QUORLOG_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: QUORLOG_LISTEN, value: ":7400"}
+            # The value is empty unless the pod has this label. docs/zones.md says how it gets there.
+            - {name: QUORLOG_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
+            - {name: QUORLOG_DRAIN_TIMEOUT, value: 8s}
             - {name: QUORLOG_ADVERTISE, value: "$(QUORLOG_NAME).members.quorlog.svc:7400"}
             - {name: QUORLOG_CREDENTIALS, value: "/etc/quorlog/$(QUORLOG_NAME)"}
             # The pod starts once this ConfigMap exists.

@@ -61,7 +61,7 @@ func (r *run) planCluster() localcluster.Config {
 		VoterCount: voterCount, FollowerCount: r.config.FollowerCount, GatewayCount: r.config.GatewayCount, VoterLimits: r.config.VoterLimits,
 		BasePort: localcluster.DefaultBasePort, HasDistinctIPs: true, IsSecure: r.config.IsSecure, Archive: r.planArchive(),
 		UsesRelays:       r.scenario.usesRelays,
-		FollowersPerHost: r.scenario.followersPerHost,
+		FollowersPerHost: r.scenario.followersPerHost, ZoneCount: r.scenario.zoneCount,
 	}
 	if r.scenario.hasForeignDirectories {
 		config.CreationFlags = []string{"--share-archive"}

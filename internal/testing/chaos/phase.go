@@ -10,6 +10,7 @@ import (
 const (
 	// figureAddedWait is figureWorstWait minus that of the control window.
 	figureAddedWait = "added_wait_ms"
+	figureP99       = "p99_ms"
 	// figureSlowSeconds is figureSlowAppends as seconds of the load, so that its target holds at any rate.
 	figureSlowSeconds = "slow_load_seconds"
 	// figureHedged is the share of the Go clients' appends that got a second copy.
@@ -44,7 +45,8 @@ func measurePhase(prefix string, steps ...step) step {
 	return addPhaseMeasurement(composeSteps(steps...), func(r *run, observed *observations, phase window) {
 		figures := r.result.Figures
 		control, measured := observed.timeline.MeasureLatency(r.controlWindow.start, r.controlWindow.end), observed.timeline.MeasureLatency(phase.start, phase.end)
-		figures[controlPrefix+"p99_ms"] = Figure(control.P99)
+		figures[controlPrefix+figureP99] = Figure(control.P99)
+		figures[prefix+figureP99] = Figure(measured.P99)
 		figures[prefix+figureP99Ratio] = Figure(measured.P99 / control.P99)
 		figures[prefix+figureAddedWait] = Figure(measured.Max - control.Max)
 		figures[prefix+figureElections] = Figure(r.result.findTerm(phase.end) - r.result.findTerm(phase.start))

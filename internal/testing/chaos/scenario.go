@@ -54,6 +54,8 @@ type Scenario struct {
 	usesRelays bool
 	// hasSharedHosts gives the gateways of each of up to hostCount hosts one IP address.
 	hasSharedHosts bool
+	// zoneCount, unless 0, spreads the hosts over zones.
+	zoneCount int
 	// followersPerHost consecutive followers share one IP address. The default is 1.
 	followersPerHost int
 	// usesClients sends the load through Go clients with default settings, unless Config.Protocol is set.
@@ -90,7 +92,7 @@ func (s Scenario) interceptsFsync() bool {
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, mistakeScenarios, failoverScenarios, slowScenarios, relayScenarios, membershipScenarios, prebuiltLogScenarios, loadScenarios, indexScenarios, archiveScenarios, smallDiskScenarios, kafkaScenarios, randomScenarios, soakScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, mistakeScenarios, failoverScenarios, slowScenarios, zoneScenarios, relayScenarios, membershipScenarios, prebuiltLogScenarios, loadScenarios, indexScenarios, archiveScenarios, smallDiskScenarios, kafkaScenarios, randomScenarios, soakScenarios)
 }
 
 // FindScenarios returns the scenarios whose names match a shell pattern.

@@ -49,9 +49,9 @@ var failoverScenarios = []Scenario{
 		},
 	},
 	newLeaderChangeScenario("leader-killed", "The leader is killed.", 150, injectFault(kill, firstLeader)).
-		addTarget(targetAtMost(figureAddedWait, 100)),
+		addTarget(targetAtMost(figureAddedWait, 100)).addTarget(noFalseDeath),
 	newLeaderChangeScenario("leader-host-vanishes", "The leader dies, and no packet reports it.", 450,
-		injectFault(isolate, firstLeader), injectFault(kill, firstLeader)).addTarget(targetAtMost(figureAddedWait, 250)),
+		injectFault(isolate, firstLeader), injectFault(kill, firstLeader)).addTarget(targetAtMost(figureAddedWait, 250)).addTarget(noFalseDeath),
 	newLeaderChangeScenario("leader-links-drop", "All links of the leader drop silently.", 450, injectFault(isolate, firstLeader)),
 	newLeaderChangeScenario("leader-paused-permanently", "The leader is paused and does not resume.", 1300, injectFault(pause, firstLeader)),
 	{

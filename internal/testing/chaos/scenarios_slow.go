@@ -30,7 +30,7 @@ var (
 )
 
 // slowScenarios measure what a slow or lost machine costs each producer and reader.
-var slowScenarios = slices.Concat(gatewayFaultScenarios, slowLeaderScenarios, zoneScenarios, parentFaultScenarios)
+var slowScenarios = slices.Concat(gatewayFaultScenarios, slowLeaderScenarios, parentFaultScenarios)
 
 var gatewayFaultScenarios = []Scenario{
 	{
@@ -93,7 +93,7 @@ var slowLeaderScenarios = []Scenario{
 	{
 		Name:        "leader-pauses-once",
 		Description: "The leader is paused for 900 ms.",
-		Targets:     []Target{noFailedAppend, noElection, targetAtMost(figureAddedWait, 900), targetAtMost(figureSlowSeconds, 1)},
+		Targets:     []Target{noFailedAppend, noElection, noFalseDeath, targetAtMost(figureAddedWait, 900), targetAtMost(figureSlowSeconds, 1)},
 		usesClients: true,
 		steps:       []step{pauseFirstLeader},
 	},
@@ -122,12 +122,6 @@ var slowLeaderScenarios = []Scenario{
 		steps:       []step{injectFault(voterDelay, allVoters), sleepFor(15 * time.Second)},
 	},
 	smallLinksScenario,
-}
-
-var zoneScenarios = []Scenario{
-	newZoneScenario("zone-vanishes", "The leader and a third of the gateways and followers die, and no packet reports it."),
-	newZoneScenario("zone-vanishes-after-leader", "As zone-vanishes, 18 s after the previous leader's host vanished.",
-		vanishMembers(firstLeader), sleepFor(18*time.Second-clientControlDuration), expectNewLeader),
 }
 
 var parentFaultScenarios = []Scenario{
@@ -171,7 +165,7 @@ func delayGateways(members selector) step {
 
 func newHostScenario(name, description string, target Target, steps ...step) Scenario {
 	return Scenario{
-		Name: name, Description: description, Targets: []Target{noFailedAppend, noElection, target, unchangedLag},
+		Name: name, Description: description, Targets: []Target{noFailedAppend, noElection, noFalseDeath, target, unchangedLag},
 		usesClients: true, usesRelays: true, hasSharedHosts: true,
 		steps: []step{measureLag("", firstHost, steps...)},
 	}
@@ -183,16 +177,6 @@ func newSlowLeaderScenario(name, description string, onset step, sustainFor func
 		Name: name, Description: description, usesClients: true,
 		Targets: []Target{noFailedAppend, atMostOneChange, targetAtMost(settledPrefix+figureP99Ratio, 1.5)},
 		steps:   []step{onset, sustainFor(adaptationDuration), measurePhase(settledPrefix, sustainFor(observationDuration))},
-	}
-}
-
-func newZoneScenario(name, description string, setupSteps ...step) Scenario {
-	zone := selectUnion(firstLeader, selectHosts(selectFraction(service.RoleGateway, 3)), selectFraction(service.RoleFollower, 3))
-	return Scenario{
-		Name: name, Description: description, setupSteps: setupSteps,
-		Targets:     []Target{noFailedAppend, targetExactly(figureElections, 1), noFalseDeath, targetAtMost(figureAddedWait, 600)},
-		usesClients: true, usesRelays: true, hasSharedHosts: true,
-		steps: []step{vanishMembers(zone), sleepFor(observationDuration), expectNewLeader, expectProgress},
 	}
 }
 
