@@ -1,5 +1,7 @@
 # Held appends closed a member's window to other clients
 
+The leader now [states which appends it defers](blocks.md), which replaced the probes below and closed the bug.
+
 - **Found by:** An independent model tester.
 - **Symptom:** One producer's appends that waited for a missing predecessor delayed other producers on its gateway by 5 s. One held append blocked another client's resend. Resends during an archive outage got other clients refused.
 - **Cause:** Only a later stored append showed a member that earlier ones are held, and its probes rarely were such an append. They were the oldest waiting appends, which were held too, and expiring appends kept the window moving, so that no probe was due.

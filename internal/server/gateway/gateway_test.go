@@ -10,12 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/server/member"
 	"github.com/quorlog/quorlog/internal/server/sizing"
+	"github.com/quorlog/quorlog/internal/write/sequencer"
 	"github.com/quorlog/quorlog/internal/write/uplink"
 )
 
@@ -26,8 +27,12 @@ type manualLeader struct {
 	self      service.Endpoint
 }
 
-func (l manualLeader) AppendInChain(_ event.Append, _ chain.Position, _ time.Time, callback service.AppendCallback) {
-	l.callbacks <- callback
+func (l manualLeader) SubmitBlock(requests []sequencer.Request) {
+	for _, request := range requests {
+		l.callbacks <- func(receipt event.Receipt, err error) {
+			sequencer.Replies{{Address: request.Address, Receipt: receipt, Err: err}}.Deliver(clock.Now())
+		}
+	}
 }
 
 func (l manualLeader) ListAssignments() service.VoterAssignments {
