@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -88,9 +90,15 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 		if err := c.checkPosition(ctx, current, write.NextOffset); err != nil {
 			return err
 		}
+		var contention service.TicketContention
 		for {
+			startTime := time.Now()
 			if write.Ticket == (event.IdempotencyToken{}) {
-				if err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindTicket}, &write.Ticket); err != nil {
+				request := clientproto.Request{Kind: clientproto.KindTicket, Cursor: &write}
+				if current.conn.Version() >= wire.Version4 {
+					request.Reservation = contention.GetReservation(&write)
+				}
+				if err := current.requestDocument(ctx, request, &write.Ticket); err != nil {
 					return err
 				}
 			}
@@ -100,6 +108,7 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 				hasUnknownAttempt = !errors.Is(err, ErrVersionConflict) && (hasUnknownAttempt || !isRefusal(err))
 				return err
 			}
+			contention.RecordStaleAttempt(time.Since(startTime))
 			write.Ticket, hasUnknownAttempt = event.IdempotencyToken{}, false
 		}
 	}

@@ -13,7 +13,11 @@ func (r *queryRunner) serveCursorRequest(request *clientproto.Request) (err erro
 	var document any
 	switch cursors := r.server.backend.CursorStore; request.Kind {
 	case clientproto.KindTicket:
-		document, err = cursors.IssueTicket(ctx)
+		if request.Reservation > 0 {
+			document, err = cursors.ReserveTicket(ctx, request.Cursor.Name, request.Reservation)
+		} else {
+			document, err = cursors.IssueTicket(ctx)
+		}
 	case clientproto.KindGetCursor:
 		document, err = cursors.GetCursor(ctx, request.Cursor.Name)
 	case clientproto.KindListCursors:

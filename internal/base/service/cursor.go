@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 )
@@ -65,6 +66,29 @@ type CursorStore interface {
 	// problem.VersionConflict if a condition fails. Deleting an absent cursor succeeds.
 	WriteCursor(ctx context.Context, write CursorWrite) (Cursor, error)
 	IssueTicket(ctx context.Context) (event.IdempotencyToken, error)
+	// ReserveTicket is IssueTicket that delays other writes of the cursor until the ticket is used, for at most duration.
+	ReserveTicket(ctx context.Context, name string, duration time.Duration) (event.IdempotencyToken, error)
+}
+
+// TicketContention decides when the writer of a cursor reserves its next ticket. The zero value is ready for the first attempt.
+type TicketContention struct {
+	staleCount   int
+	lastDuration time.Duration
+}
+
+// RecordStaleAttempt takes the time from the request for a ticket to its refusal as stale.
+func (c *TicketContention) RecordStaleAttempt(duration time.Duration) {
+	c.staleCount, c.lastDuration = c.staleCount+1, duration
+}
+
+// GetReservation returns the duration for ReserveTicket, or 0 for IssueTicket. A conditional write conflicts with the
+// other writers instead, and one with short attempts gets its turn by chance.
+func (c *TicketContention) GetReservation(write *CursorWrite) time.Duration {
+	const minStaleCount, minAttemptDuration = 2, 30 * time.Millisecond
+	if write.ExpectedVersion != nil || c.staleCount < minStaleCount || c.lastDuration < minAttemptDuration {
+		return 0
+	}
+	return 2 * c.lastDuration
 }
 
 // ValidateCursorName applies the rules of request IDs.

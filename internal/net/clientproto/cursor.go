@@ -45,3 +45,14 @@ func decodeCursorWrite(decoder *wire.Decoder) *service.CursorWrite {
 	}
 	return write
 }
+
+func decodeReservation(decoder *wire.Decoder, request *Request) {
+	if decoder.Len() == 0 {
+		return
+	}
+	request.Reservation = decodeDuration(decoder)
+	request.Cursor = &service.CursorWrite{Name: decoder.ReadString()}
+	if request.Reservation == 0 {
+		decoder.Failf("the reservation of a cursor has the duration 0")
+	}
+}

@@ -29,6 +29,7 @@ import (
 //	KindCheckKafkaConsumer  routing key u64
 //	KindTransfer  successor bytes
 //	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
+//	KindTicket  from wire version 4: [reservation ms uvarint | cursor name bytes]
 //	KindDiscover  [DiscoveryQuery]
 //	KindSetSetting  name bytes | value bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
@@ -61,6 +62,8 @@ type Request struct {
 	Successor string
 	// Assignment is set for KindAssignVoter.
 	Assignment *service.AssignRequest
+	// Reservation, unless 0, makes KindTicket reserve the cursor with Cursor.Name.
+	Reservation time.Duration
 	// Discovery may be set for KindDiscover.
 	Discovery *DiscoveryQuery
 	// Setting is set for KindSetSetting, with only Name and Value.
@@ -102,6 +105,11 @@ func (r *Request) Encode(buffer []byte) []byte {
 		}
 	case KindAssignVoter:
 		encodeAssignRequest(&encoder, r.Assignment)
+	case KindTicket:
+		if r.Reservation > 0 {
+			encodeDuration(&encoder, r.Reservation)
+			encoder.PutString(r.Cursor.Name)
+		}
 	case KindDiscover:
 		r.Discovery.encode(&encoder)
 	case KindSetSetting:
@@ -152,6 +160,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		err = event.ValidateRequestID("request ID", request.RequestID)
 	case KindAssignVoter:
 		request.Assignment = decodeAssignRequest(decoder)
+	case KindTicket:
+		decodeReservation(decoder, &request)
 	case KindDiscover:
 		request.Discovery = decodeDiscoveryQuery(decoder)
 	case KindSetSetting:
@@ -170,7 +180,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q. To replace a voter, use `quorlog voters assign`",
 				request.Attestation, service.AttestNotRestored)
 		}
-	case KindTicket, KindListTopics, KindListSettings, KindStatus, KindMembers, KindPing, KindElections, KindElectionEvents:
+	case KindListTopics, KindListSettings, KindStatus, KindMembers, KindPing, KindElections, KindElectionEvents:
 	default:
 		decoder.Failf("frame kind %d is not a request", frame.Kind)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -72,6 +73,21 @@ func (s Store) IssueTicket(ctx context.Context) (event.IdempotencyToken, error) 
 	return s.State.IssueTicket(ctx)
 }
 
+// ReserveTicket implements service.CursorStore. Only a token that may write the cursor can delay its writes.
+func (s Store) ReserveTicket(ctx context.Context, name string, duration time.Duration) (event.IdempotencyToken, error) {
+	err := checkName(ctx, name)
+	if err == nil {
+		_, err = s.authorizeWrite(ctx, service.CursorWrite{Name: name})
+	}
+	switch {
+	case err != nil:
+		return event.IdempotencyToken{}, err
+	case s.GetFeatureLevel() < wire.FeatureLevel4:
+		return s.IssueTicket(ctx)
+	}
+	return s.State.ReserveTicket(ctx, logstate.CursorPrefix+name, duration)
+}
+
 func checkName(ctx context.Context, name string) error {
 	return cmp.Or(service.ValidateCursorName(name), auth.GetGrant(ctx).AuthorizeCursorName(name))
 }
@@ -90,9 +106,18 @@ func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (writ
 		}
 		return s.writeWithTicket(ctx, write)
 	}
+	var contention service.TicketContention
+	startTime := time.Now()
 	err = s.State.RunWithTicket(ctx, func(ctx context.Context, ticket event.IdempotencyToken) (err error) {
 		write.Ticket = ticket
+		if duration := contention.GetReservation(&write); duration > 0 {
+			if write.Ticket, err = s.ReserveTicket(ctx, write.Name, duration); err != nil {
+				return err
+			}
+		}
 		written, err = s.writeWithTicket(ctx, write)
+		contention.RecordStaleAttempt(time.Since(startTime)) // No attempt follows any other result.
+		startTime = time.Now()
 		return err
 	})
 	return written, err

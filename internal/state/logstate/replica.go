@@ -50,6 +50,8 @@ type Config struct {
 // Replica is a voter's copy of the state. It follows the committed log, so its reads need no
 // quorum and may be stale. It is safe for concurrent use.
 type Replica struct {
+	reservations reservationTable
+
 	config  Config
 	changed notify.Broadcast
 	// recentCommit and snapshotSource belong to Server.

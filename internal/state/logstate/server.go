@@ -27,6 +27,8 @@ import (
 //	                                        up to snapshotPartBytes of that snapshot (feature level 4)
 //	operationFindPartitionEnds u8 | topic bytes...
 //	                                        log end uvarint | log start uvarint | topic ends... (wire version 4)
+//	operationReserve u8 | key bytes | nonce u64 | duration ns uvarint
+//	                                        empty (feature level 4)
 const (
 	operationWrite uint8 = iota + 1
 	operationGet
@@ -38,6 +40,7 @@ const (
 	operationSnapshotPart
 	operationFindPartitionEnds
 	operationListMedium
+	operationReserve
 )
 
 // listOperations has the operation for each budget.ListClass.MaxListBytes.
@@ -62,6 +65,8 @@ func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
 	switch decoder := wire.NewDecoder(request); decoder.ReadUint8() {
 	case operationSnapshotPart:
 		return s.Replica.snapshotSource.servePart(decoder)
+	case operationReserve:
+		return s.serveReservation(ctx, decoder)
 	case operationFindPartitionEnds:
 		return s.servePartitionEnds(ctx, decoder)
 	case operationListChanges:
@@ -108,6 +113,10 @@ func (s Server) serveWrite(ctx context.Context, record event.ControlRecord) ([]b
 	if _, attachment := detachFromKey(record.Key, record.Value); attachment != nil && level < wire.FeatureLevel4 {
 		return nil, problem.Errorf(problem.Lagging, "the attachment of %q needs feature level 4, and the leader's state has level %d; retry later", record.Key, level)
 	}
+	if err := s.Replica.reservations.beginWrite(ctx, &record); err != nil {
+		return nil, err
+	}
+	defer s.Replica.reservations.endWrite(&record)
 	if err := s.Submit(record); err != nil {
 		return nil, err
 	}
