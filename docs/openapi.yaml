@@ -773,12 +773,13 @@ components:
         remaining_seconds: {type: number}
     ArchiveStatus:
       type: object
-      required: [location, end_offset, object_count, total_bytes, uploader, lag_seconds, local_start_offset, free_bytes, failing]
+      required: [location, end_offset, object_count, total_bytes, checkpoint_end_offset, uploader, lag_seconds, local_start_offset, free_bytes, failing]
       properties:
         location: {type: string}
         end_offset: {$ref: "#/components/schemas/Offset"}
         object_count: {type: integer, format: int64}
         total_bytes: {type: integer, format: int64}
+        checkpoint_end_offset: {$ref: "#/components/schemas/Offset"}
         uploader: {type: string}
         lag_seconds: {type: number}
         local_start_offset: {$ref: "#/components/schemas/Offset"}

@@ -19,6 +19,8 @@ import (
 type Listing struct {
 	// objects omit the parts of a Reference that are not in its key. LoadCatalog supplies them.
 	objects []Reference
+	// checkpointKeys may include checkpoints that were never recorded, which are valid all the same.
+	checkpointKeys []string
 	// HasManifest is true if the manifest exists, even a damaged one.
 	HasManifest bool
 	// SuccessorIDs have superseded the cluster.
@@ -71,6 +73,8 @@ func (r *Reader) ListClusters(ctx context.Context, clusterID event.ClusterID) (m
 			if listing.objects = append(listing.objects, object); r.serverErrorTimeout > 0 {
 				r.listedKeys.Store(key, true)
 			}
+		} else if parsed, isIndexKey := parseIndexKey(key); isIndexKey && parsed.isCheckpoint {
+			listing.checkpointKeys = append(listing.checkpointKeys, key)
 		} else if successorID, err := event.ParseClusterID(path.Base(key)); err == nil && path.Dir(key) == getSuccessorDirectory(id) {
 			listing.SuccessorIDs = append(listing.SuccessorIDs, successorID)
 		} else {

@@ -40,6 +40,8 @@ type Manifest struct {
 	// OverriddenSuccessors are the clusters that `quorlog cluster resume` has named.
 	OverriddenSuccessors []string           `json:"overridden_successors,omitempty"`
 	Voters               []service.Endpoint `json:"voters"`
+	// Checkpoint is the newest one that the writer knew of, or zero.
+	Checkpoint CheckpointReference `json:"checkpoint,omitzero"`
 	// LastObject is a lower bound of the archive's end, because a late writer may replace a newer manifest. It is zero before the first upload.
 	LastObject ManifestObject `json:"last_object,omitzero"`
 	// Expired is the last trimmed batch whose grace period has ended. This cluster needs no object that ends at or before it.
@@ -104,9 +106,18 @@ func decodeManifest(contents []byte, clusterID event.ClusterID) (decoded Manifes
 
 // ReadManifest wraps ErrDamaged if the manifest is missing or damaged, and in the first case also objectstore.ErrMissing.
 func (r *Reader) ReadManifest(ctx context.Context, clusterID event.ClusterID) (Manifest, error) {
-	key, results := getManifestKey(clusterID), make(chan []byte, 1)
+	contents, err := r.readSmallObject(ctx, getManifestKey(clusterID), maxManifestBytes)
+	if err != nil {
+		return Manifest{}, err
+	}
+	return decodeManifest(contents, clusterID)
+}
+
+// readSmallObject returns up to maxBytes of an object of unknown size.
+func (r *Reader) readSmallObject(ctx context.Context, key string, maxBytes int64) ([]byte, error) {
+	results := make(chan []byte, 1)
 	read := func(ctx context.Context) error {
-		body, err := r.store.OpenRange(ctx, key, 0, maxManifestBytes)
+		body, err := r.store.OpenRange(ctx, key, 0, maxBytes)
 		if err != nil {
 			return err
 		}
@@ -121,9 +132,9 @@ func (r *Reader) ReadManifest(ctx context.Context, clusterID event.ClusterID) (M
 		return err
 	}
 	if err := runUntilDone(ctx, func() error { return r.runRead(key, func() error { return r.runWithTimeout(read) }) }); err != nil {
-		return Manifest{}, err
+		return nil, err
 	}
-	return decodeManifest(<-results, clusterID)
+	return <-results, nil
 }
 
 // WriteManifest creates or replaces the manifest of w.ClusterID. It sets Version and ClusterID.

@@ -74,6 +74,7 @@ func (a *Archiver) writeManifest(ctx context.Context, last Reference) error {
 // describeCluster returns the fields of the manifest that no upload changes.
 func (a *Archiver) describeCluster() Manifest {
 	manifest := Manifest{Voters: a.voter.ListVoters(), UpdateIntervalSeconds: a.config.getManifestInterval().Seconds()}
+	manifest.Checkpoint = a.getCheckpointRecord().CheckpointReference
 	if lineage, exists := a.getLineage(a.voter.GetClusterID()); exists {
 		manifest.ParentID, manifest.ForkOffset, manifest.Purpose = lineage.ParentID.String(), lineage.ForkOffset, lineage.Purpose
 	}

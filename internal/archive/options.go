@@ -20,6 +20,8 @@ type Options struct {
 	ScrubAge ScrubAge
 	// ScrubBytesPerSecond is the mean rate at which the scrubber verifies whole objects, or 0 for the default.
 	ScrubBytesPerSecond int64
+	// CheckpointEventCount is the number of archived events that makes a checkpoint due, or 0 for the default.
+	CheckpointEventCount uint64
 }
 
 // IsEnabled reports whether there is an archive.
@@ -60,6 +62,10 @@ func (o Options) getScrubBytesPerSecond() int64 {
 	return cmp.Or(o.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
 }
 
+func (o Options) getCheckpointEventCount() uint64 {
+	return cmp.Or(o.CheckpointEventCount, defaultCheckpointEventCount)
+}
+
 // ListFlags returns the flags of `quorlog serve` that select these options.
 func (o Options) ListFlags() []string {
 	if !o.IsEnabled() {
@@ -74,6 +80,9 @@ func (o Options) ListFlags() []string {
 	}
 	if o.ScrubBytesPerSecond != 0 {
 		flags = append(flags, "--archive-scrub-rate", fmt.Sprint(o.ScrubBytesPerSecond))
+	}
+	if o.CheckpointEventCount != 0 {
+		flags = append(flags, "--archive-checkpoint-events", fmt.Sprint(o.CheckpointEventCount))
 	}
 	return flags
 }

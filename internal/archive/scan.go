@@ -139,6 +139,11 @@ type ScannedObject struct {
 // ScanObjects passes every object of catalog that it can find to consume, in order. Then it passes the
 // newer objects, which are Histories.DamagedObjects. Damage is part of the results, and not an error.
 func (r *Reader) ScanObjects(ctx context.Context, catalog Catalog, consume func(ScannedObject) error, newer ...Reference) error {
+	return r.ScanObjectsAfter(ctx, catalog, Reference{}, consume, newer...)
+}
+
+// ScanObjectsAfter is ScanObjects without the objects through skipped, which is one of catalog.
+func (r *Reader) ScanObjectsAfter(ctx context.Context, catalog Catalog, skipped Reference, consume func(ScannedObject) error, newer ...Reference) error {
 	group, ctx := errgroup.WithContext(ctx)
 	downloads := make(chan chan ScannedObject, scanAheadCount-1)
 	startDownload := func(object ScannedObject) error {
@@ -156,7 +161,7 @@ func (r *Reader) ScanObjects(ctx context.Context, catalog Catalog, consume func(
 	group.Go(func() error {
 		defer close(downloads)
 		finder := objectFinder{Reader: r, catalog: catalog, listed: map[event.ClusterID][]Reference{}}
-		for last := (ScannedObject{}); last.Reference != catalog.GetLast() && searchError == nil; {
+		for last := (ScannedObject{Reference: skipped}); last.Reference != catalog.GetLast() && searchError == nil; {
 			if last, searchError = finder.findNextObject(ctx, last.Reference); searchError == nil {
 				searchError = startDownload(last)
 			}

@@ -51,7 +51,7 @@ func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string
 		a.manifestFailure.getError())
 	status = &service.ArchiveStatus{
 		Location: a.config.Store.String(), EndOffset: record.GetLast().End.EndOffset, ObjectCount: record.GetLast().Number,
-		TotalBytes: record.TotalBytes, Uploader: record.Uploader,
+		TotalBytes: record.TotalBytes, Uploader: record.Uploader, CheckpointEndOffset: a.getCheckpointRecord().EndOffset,
 		LocalStartOffset: a.voter.GetBase().EndOffset, FreeBytes: a.freeBytes.Load(), IsFailing: err != nil,
 	}
 	if deleted := a.getDeletedObjects(); deleted.ObjectCount < status.ObjectCount {

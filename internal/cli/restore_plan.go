@@ -65,6 +65,10 @@ func describePlannedLog(plan restore.Result) []string {
 		lines = append(lines, fmt.Sprintf("The last proven commit ends at offset %d. The later %s may have been acknowledged, or another leader may have "+
 			"given those offsets to other events.", plan.ProvenEndOffset, describeOffsets(plan.ProvenEndOffset, plan.AvailableEndOffset)))
 	}
+	if plan.UnreadEndOffset > 0 {
+		lines = append(lines, fmt.Sprintf("A checkpoint covers the archived events before offset %d, so they were not read. `quorlog archive verify` checks them.",
+			plan.UnreadEndOffset))
+	}
 	for _, source := range plan.Sources {
 		if source.Completeness == restore.Damaged {
 			lines = append(lines, fmt.Sprintf("Damage in %s: %s.", source.Name, source.Reason))

@@ -32,6 +32,8 @@ const (
 	ClassKeyIndexCopy
 	// ClassKeyIndexScan reads old events for the key index. It counts uncompressed bytes.
 	ClassKeyIndexScan
+	// ClassArchivedIndex reads the log for the archive's checkpoints, and transfers their objects.
+	ClassArchivedIndex
 	classCount
 )
 

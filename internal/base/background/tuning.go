@@ -55,6 +55,7 @@ var rateRanges = [classCount]rateRange{
 	ClassResendReply:   {minRate: 48 * humanize.MiByte, isForClients: true, isFixed: true, isUnlimitedWhenIdle: true},
 	ClassKeyIndexMerge: {minRate: 512 * humanize.KiByte, isUnlimitedWhenIdle: true},
 	ClassKeyIndexCopy:  {minRate: 8 * humanize.MiByte, isUnlimitedWhenIdle: true},
+	ClassArchivedIndex: {minRate: 32 * humanize.MiByte, isUnlimitedWhenIdle: true},
 	ClassKeyIndexScan:  {minRate: 32 * humanize.MiByte, isUnlimitedWhenIdle: true},
 }
 

@@ -9,6 +9,8 @@ type ArchiveStatus struct {
 	EndOffset   event.Offset `json:"end_offset"`
 	ObjectCount uint64       `json:"object_count"`
 	TotalBytes  int64        `json:"total_bytes"`
+	// CheckpointEndOffset is the end of the newest checkpoint, from which a restore replays the log.
+	CheckpointEndOffset event.Offset `json:"checkpoint_end_offset"`
 	// Uploader is the voter that added the last object.
 	Uploader string `json:"uploader"`
 	// LagSeconds is the age of the oldest event that is not archived, or 0.

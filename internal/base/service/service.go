@@ -72,7 +72,7 @@ type RequestFinder interface {
 // OffsetFinder is implemented by a RequestFinder whose log may have an archive.
 type OffsetFinder interface {
 	// FindRequestAt is FindRequest that reads no archive if the index has the 64-bit hash of requestID
-	// at expectedOffset. The receipt's Count is then 0.
+	// at expectedOffset. While the archived index is unreadable, a match of its summary suffices. The receipt's Count is then 0.
 	FindRequestAt(ctx context.Context, requestID string, expectedOffset event.Offset) (event.Receipt, error)
 }
 

@@ -34,6 +34,8 @@ type tieredLog struct {
 	trim atomic.Pointer[logstate.Trim]
 	// retentionWarning, unless nil, is why the latest trim of this leader's retention was incomplete.
 	retentionWarning atomic.Pointer[string]
+	// checkpointer is nil without --archive.
+	checkpointer *archive.Checkpointer
 	// isPullSuspended is true while a checkpoint is to replace the batches that this voter lacks.
 	isPullSuspended atomic.Bool
 	// releaseFailure, unless nil, is why retained segments stay on the disk.
@@ -69,6 +71,7 @@ func (t *tieredLog) addArchiveStatus(status *service.Status) {
 	var warnings []string
 	if t.archiver != nil {
 		status.Archive, warnings = t.archiver.GetStatus()
+		warnings = append(warnings, t.listIndexWarnings()...)
 	} else if len(t.ListState(archive.StateKey)) > 0 {
 		warnings = append(warnings, errNoArchive.Error())
 	}

@@ -55,7 +55,9 @@ func (t *tieredLog) describeRetention(uptime time.Duration) trimplan.Input {
 	if input.Retention > 0 {
 		input.IsRehearsal = archive.IsRehearsal(t.ListState)
 	}
-	input.HasArchive = t.archiver != nil
+	if t.archiver != nil {
+		input.HasArchive, input.CheckpointIndex = true, t.archiver.GetCheckpointIndex()
+	}
 	return input
 }
 

@@ -41,7 +41,7 @@ func (r *statusReporter) getStatus() service.Status {
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
 	// A rolling restart continues once this voter is ready, and may then make it the leader. Without
 	// filters it would read the disk several times for each append, and page faults would stall its commits.
-	isWarmingUp := c.pipeline.IsLoadingFilters() || c.pipeline.IsRebuildingIndex() || ballast.IsPrefaultingPeak()
+	isWarmingUp := c.pipeline.IsLoadingFilters() || c.pipeline.IsRebuildingIndex() || c.pipeline.LacksSummaries() || ballast.IsPrefaultingPeak()
 	status.IsReady = status.IsReady && status.HasQuorum && leadership.Commit.Index > 0 && status.State != service.StateRecovering && !isWarmingUp
 	if isWarmingUp {
 		status.Warnings = append(status.Warnings, service.WarmUpWarning)

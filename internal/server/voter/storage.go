@@ -35,7 +35,10 @@ func (s *storage) run(ctx context.Context) {
 	defer s.recordSyncedIndex()
 	var group sync.WaitGroup
 	defer group.Wait()
-	for _, run := range []func(context.Context) error{s.applyWrites, s.reportHealth, s.repairDamage, s.scrubLog, s.maintainMarker, s.recordIdleLog, s.copyCheckpoints, s.freeFullDisk, s.removeTrimmedSegments, s.flushRebuiltIndex, s.consensus.pipeline.Run, s.consensus.state.Run, s.consensus.trimQueues} {
+	for _, run := range []func(context.Context) error{
+		s.applyWrites, s.reportHealth, s.repairDamage, s.scrubLog, s.maintainMarker, s.recordIdleLog, s.copyCheckpoints, s.freeFullDisk,
+		s.removeTrimmedSegments, s.flushRebuiltIndex, s.runCheckpointer, s.consensus.pipeline.Run, s.consensus.state.Run, s.consensus.trimQueues,
+	} {
 		group.Go(func() {
 			if err := run(ctx); err != nil {
 				s.fail(fmt.Errorf("cannot use the data directory: %w; correct the cause and restart the voter, which then recovers from its peers", err))
@@ -113,5 +116,5 @@ func (s *storage) reportHealth(ctx context.Context) error {
 // because its replicated state is behind, its index needs the archive, or a segment cannot be opened.
 func (s *storage) isImpaired() bool {
 	c, log := s.consensus, s.store.Log()
-	return c.state.IsBehind() || log.Base().Index >= c.pipeline.GetFirstUnindexedBatch() || len(log.ListOpenFailures()) > 0
+	return c.state.IsBehind() || log.Base().Index >= c.pipeline.GetFirstUnindexedBatch() || c.pipeline.LacksSummaries() || len(log.ListOpenFailures()) > 0
 }

@@ -206,13 +206,15 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		MaxPendingBytes: int(config.Memory.PendingBytes), DigestBytes: config.Memory.DigestBytes, HasFewThreads: hasFewThreads,
 		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
-		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
+		IndexArchive: c.tieredLog.newIndexReader(),
+		Log:          c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		EstimateLatestTime: c.wallClocks.estimateLatestTime,
 		FindPartitionCount: func(topic string) int { return c.state.FindPartitionCount(topic) },
 		GroupReplies:       func(deliver func()) { c.uplinkServer.GroupReplies(deliver) }, ConfirmCommit: leaderService{consensus: c}.ConfirmCommit,
 		GetAppendRefusal: c.tieredLog.getAppendRefusal,
 	})
 	c.state = openState(host, c.log, c.tieredLog.Base)
+	c.tieredLog.openCheckpointer()
 	c.features = newFeatureLevel(c, image.Committed.Index)
 	c.watcher = leaderprobe.New(leaderprobe.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})
 	c.elections = electionlog.NewRecorder(config.Name, c.getEvidenceLocked)

@@ -25,7 +25,7 @@ type definition struct {
 var definitions = []definition{
 	{LeaderZones, "", "The zones for the leader, in order of preference and separated by commas. Empty for any zone.", normalizeZones},
 	{Retention, retentionOff, "The age from which events are removed for good, such as 2557d, or off.", normalizeRetention},
-	{TrimGracePeriod, "7d", "How long the archive keeps the events that a trim has removed.", normalizePeriod},
+	{TrimGracePeriod, "7d", "How long the archive keeps the events that a trim has removed, and replaced checkpoints.", normalizePeriod},
 }
 
 // SplitZones returns the zones in a canonical value of LeaderZones.

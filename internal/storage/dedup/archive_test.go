@@ -170,6 +170,11 @@ func TestOutageFailsOnlyIDsOfRemovedEvents(t *testing.T) {
 		if _, err := f.checkID(formatScatteredID(number)); errors.Is(err, errOutage) != (number < archivedCount) {
 			t.Fatalf("ID %d of %d archived ones has the error %v", number, archivedCount, err)
 		}
+		// One merged run has all stored IDs.
+		requestID := formatScatteredID(number)
+		if stored, exists := f.log.originals[requestID]; f.index.HasSummaryMatch(requestID, stored.Offset) != exists || f.index.HasSummaryMatch(requestID, 1<<40) {
+			t.Fatalf("ID %d of %d archived ones has a wrong result of HasSummaryMatch", number, archivedCount)
+		}
 	}
 }
 

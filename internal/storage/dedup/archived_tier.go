@@ -77,6 +77,16 @@ func (s *search) searchArchivedRuns(readArchive archivedOffsetReader) (Result, e
 	return Result{}, nil
 }
 
+// HasSummaryMatch reports whether an intact summary of a run with offset matches requestID. One absent ID in ten million
+// does too, and the offset may differ, so this may confirm a client's own record, but never a duplicate or a predecessor.
+func (x *Index) HasSummaryMatch(requestID string, offset event.Offset) bool {
+	s := x.startSearch(requestID, nil)
+	return slices.ContainsFunc(s.archivedCandidates, func(candidate archivedCandidate) bool {
+		isMatch, _ := s.matchCandidate(candidate.storedSummary) // An error is no match.
+		return isMatch && isUsable(candidate.storedSummary) && candidate.summary.startOffset <= offset && offset < candidate.summary.endOffset
+	})
+}
+
 // matchCandidate returns true for a missing or damaged summary, which proves nothing.
 func (s *search) matchCandidate(summary *run) (isMatch bool, err error) {
 	if summary == nil {

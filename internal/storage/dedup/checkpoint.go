@@ -15,6 +15,8 @@ import (
 type Checkpoint struct {
 	// LogPosition is the last batch that is covered. An opened index reads that batch again.
 	LogPosition event.LogPosition
+	// LocalStartOffset is where the local runs begin. Earlier request IDs are trimmed, or in the archived index.
+	LocalStartOffset event.Offset
 	// ManifestName is the file that holds ManifestContents, and names Runs.
 	ManifestName     string
 	ManifestContents []byte
@@ -81,6 +83,7 @@ func ReadCheckpoint(fileSystem vfs.FS, path string) (Checkpoint, error) {
 		return Checkpoint{}, err
 	}
 	checkpoint := Checkpoint{LogPosition: contents.logPosition, ManifestName: manifestName, ManifestContents: vfs.EncodeChecksummed(contents.encode())}
+	checkpoint.LocalStartOffset = contents.archived.localStart
 	summaries := files.listStoredSummaries(contents)
 	if countFileBytes(summaries) > max(countFileBytes(contents.runs), maxCopiedSummaryBytes) {
 		summaries = nil

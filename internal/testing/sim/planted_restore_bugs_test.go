@@ -59,6 +59,14 @@ var plantedRestoreBugs = []struct {
 		"s.hashes.archived)\n\t\tif err != nil {", "s.hashes.archived)\n\t\tif err != nil && offsets != nil {"}},
 	{"TestPowerLossAtEveryStepOfAMigrationKeepsEveryID", plantedBug{"unarchived-run-expires", "storage/dedup/adoption.go",
 		"current.endOffset <= expiry.EndOffset", "current.startOffset < expiry.EndOffset"}},
+	{"TestChangedUploadIsNotRecorded", plantedBug{"index-upload-is-not-compared", "archive/index_store.go",
+		"!bytes.Equal(stored, contents)", "!bytes.Equal(stored, stored)"}},
+	{"TestCheckpointKeepsTheIDsOfATrimThatItsStateLacks", plantedBug{"checkpoint-applies-a-later-trim", "archive/checkpoint_build.go",
+		"index.Trim(machine.GetTrim().Last)", "index.Trim(c.getTrim().Last)"}},
+	{"TestOnlyReplacedCheckpointsAreDeleted", plantedBug{"checkpoint-of-a-rehearsal-is-deleted", "archive/checkpoint_deletion.go",
+		"range survey.ListUsers(ownerID, clusterID)", "range survey.ListUsers(ownerID, clusterID)[:0]"}},
+	{"TestRestoreIgnoresACheckpointOfAnotherLog", plantedBug{"restore-trusts-any-checkpoint", "server/voter/restore/origin.go",
+		"position.Index == end.Index && position != end", "false"}},
 }
 
 func checkPlantedRestoreBugs(t *testing.T) {

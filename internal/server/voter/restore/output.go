@@ -17,6 +17,8 @@ import (
 type output struct {
 	targets []*target
 	state   *logstate.Machine
+	// checkpoint is that of the origin.
+	checkpoint archive.CheckpointReference
 	// revocations has those of the sources that no added batch has.
 	revocations tokenstore.RevocationSet
 	// lastObject ends the start of the log that the archive has whole and intact.
@@ -28,8 +30,8 @@ type output struct {
 	pendingBytes int64
 }
 
-func newOutput(revocations tokenstore.RevocationSet) *output {
-	return &output{state: logstate.NewMachine(event.LogPosition{}), revocations: revocations}
+func newOutput(start origin, revocations tokenstore.RevocationSet) *output {
+	return &output{state: start.state, checkpoint: start.checkpoint, lastObject: start.base, revocations: revocations}
 }
 
 func (o *output) openTargets(config Config) error {
@@ -57,8 +59,10 @@ func isWithin(path, directory string) bool {
 
 // addBatch takes the next batch, and the intact object that has it, or the zero Reference.
 func (o *output) addBatch(batch event.Batch, object archive.Reference) error {
-	if err := o.state.Apply(batch); err != nil {
-		return err
+	if batch.Index() > o.state.LogPosition().Index {
+		if err := o.state.Apply(batch); err != nil {
+			return err
+		}
 	}
 	o.revocations.RemoveBatch(batch)
 	for _, current := range o.targets {
@@ -99,7 +103,12 @@ func (o *output) writePending(segmentBytes int64) error {
 
 // finish takes the catalog that ends with lastObject.
 func (o *output) finish(ctx context.Context, lineage archive.Lineage, catalog archive.Catalog) error {
-	if err := o.addBatch(buildFirstBatch(o.state.LogPosition(), lineage, catalog), archive.Reference{}); err != nil {
+	// The old cluster's record may name another checkpoint, whose objects this archive lacks.
+	var writes []event.StateWrite
+	if _, isRecorded := o.state.Get(archive.CheckpointKey); isRecorded || o.checkpoint.Key != "" {
+		writes = append(writes, o.checkpoint.BuildWrite())
+	}
+	if err := o.addBatch(buildFirstBatch(o.state.LogPosition(), lineage, catalog, writes...), archive.Reference{}); err != nil {
 		return err
 	}
 	// A short log allocates no whole segment. A record adds less than its batch's length.
@@ -116,12 +125,12 @@ func (o *output) finish(ctx context.Context, lineage archive.Lineage, catalog ar
 
 // buildFirstBatch commits the log through logPosition, stores lineage, and replaces the old cluster's record of its archive with catalog,
 // which may be empty. It depends only on the copies and the flags, so voters that restore separately get the same log.
-func buildFirstBatch(logPosition event.LogPosition, lineage archive.Lineage, catalog archive.Catalog) event.Batch {
+func buildFirstBatch(logPosition event.LogPosition, lineage archive.Lineage, catalog archive.Catalog, otherWrites ...event.StateWrite) event.Batch {
 	write := event.StateWrite{Key: archive.StateKey}
 	if catalog.GetLast().Number > 0 {
 		write.Value = archive.Record{Catalog: catalog}.Encode()
 	}
-	return buildControlBatch(logPosition, write, lineage.BuildWrite())
+	return buildControlBatch(logPosition, append([]event.StateWrite{write, lineage.BuildWrite()}, otherWrites...)...)
 }
 
 // buildControlBatch returns the batch after logPosition with writes.

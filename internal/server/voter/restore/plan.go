@@ -26,6 +26,8 @@ type Result struct {
 	ProvenEndOffset event.Offset `json:"proven_end_offset"`
 	// Losses says why the restored log lacks, or may lack, events that a source once had. Any needs Config.AcceptsLoss.
 	Losses []string `json:"losses"`
+	// UnreadEndOffset ends the archived events that were not read, because a checkpoint covers them.
+	UnreadEndOffset event.Offset `json:"unread_end_offset"`
 	// The events before ArchivedEndOffset are only in the archive, in ObjectCount objects of TotalBytes. A plan has none of the three.
 	ArchivedEndOffset event.Offset `json:"archived_end_offset"`
 	ObjectCount       uint64       `json:"object_count"`

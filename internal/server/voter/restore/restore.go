@@ -1,8 +1,8 @@
 // Package restore builds voters' data directories from the copies of a log that survive: an archive, and the
 // directories of voters and followers. It also makes backups of directories, and says whether a copy is complete.
 //
-// It replays every batch, which verifies the copies and derives the request ID index and the
-// replicated state. The intact start of the archive stays there, and the directories get the rest.
+// It takes the request ID index and the replicated state from the archive's checkpoint, if there is one, and replays
+// every later batch, which also verifies the copies. The intact start of the archive stays there, and the directories get the rest.
 // They belong to no cluster: voters that start on them form a new one, with a new cluster ID.
 package restore
 
@@ -50,9 +50,18 @@ func (c Config) isStated() bool {
 	return !c.ClusterID.IsZero() && c.EndOffset != nil && len(c.DataDirectories) > 0 && (c.Purpose != "" || c.Store == nil)
 }
 
-// Run reads and verifies every copy, and restores the cluster if config allows it. It writes nothing to the archive or to a source directory.
+// Run reads and verifies every directory, and the archive from its checkpoint on. It restores the cluster if config allows it.
+// It writes nothing to the archive or to a source directory.
 func Run(ctx context.Context, config Config) (Result, error) {
-	copies := selection{revocations: tokenstore.RevocationSet{}, manifests: map[event.ClusterID]archive.Manifest{}}
+	for limits := new(originLimits); ; {
+		if result, err := runAttempt(ctx, config, limits); !errors.Is(err, errOriginChanged) {
+			return result, err
+		}
+	}
+}
+
+func runAttempt(ctx context.Context, config Config, limits *originLimits) (Result, error) {
+	copies := selection{limits: limits, revocations: tokenstore.RevocationSet{}, manifests: map[event.ClusterID]archive.Manifest{}}
 	defer copies.close()
 	reader := archive.NewRestoreReader(config.Store, readTimeout)
 	clusters, err := copies.selectSources(ctx, reader, config)
@@ -60,7 +69,10 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err != nil || copies.clusterID.IsZero() {
 		return result, err
 	}
-	result.SourceClusterID, result.Losses = copies.clusterID.String(), copies.listUnprovenLosses()
+	result.SourceClusterID, result.Losses = copies.clusterID.String(), append(copies.listUnprovenLosses(), copies.origin.losses...)
+	if copies.origin.base.Number > 0 {
+		result.UnreadEndOffset = copies.origin.base.End.EndOffset
+	}
 	var built *output
 	if config.isStated() && (config.AcceptsLoss || len(result.Losses) == 0) {
 		if config.Purpose == archive.PurposeSupersede {
@@ -68,9 +80,12 @@ func Run(ctx context.Context, config Config) (Result, error) {
 				return Result{}, err
 			}
 		}
-		built = newOutput(copies.revocations)
+		built = newOutput(copies.origin, copies.revocations)
 		defer built.close()
 		if err := built.openTargets(config); err != nil {
+			return Result{}, err
+		}
+		if err := copies.copyIndex(ctx, reader, built); err != nil {
 			return Result{}, err
 		}
 	}
@@ -112,7 +127,7 @@ func (s *selection) finishOutput(ctx context.Context, reader *archive.Reader, co
 	if err := reader.CheckListings(ctx, s.listings); err != nil {
 		return err
 	}
-	result.ArchivedEndOffset, result.ObjectCount, result.TotalBytes = built.lastObject.End.EndOffset, built.lastObject.Number, catalog.TotalBytes
+	result.ArchivedEndOffset, result.ObjectCount, result.TotalBytes = catalog.GetLast().End.EndOffset, built.lastObject.Number, catalog.TotalBytes
 	result.DeniedObjects = slices.Sorted(slices.Values(s.deniedKeys))
 	err = built.finish(ctx, s.buildLineage(config.Purpose, result), catalog)
 	result.IsRestored = err == nil
@@ -125,7 +140,8 @@ func (s *selection) finishOutput(ctx context.Context, reader *archive.Reader, co
 // It keeps the batches that no copy proves committed. A commit is recorded only in a later batch, so the last acknowledged one has no
 // proof; and an append that a leader has put in a batch is answered as acknowledged or unknown, which both allow it to be stored.
 func (s *selection) mergeSources(ctx context.Context, config Config, built *output, result *Result) error {
-	merged, longestEndOffset := &merger{sources: slices.Clone(s.sources)}, event.Offset(0)
+	base, longestEndOffset := s.origin.base.End, event.Offset(0)
+	merged := &merger{sources: slices.Clone(s.sources), logPosition: base, provenIndex: base.Index, holders: branch{{name: "the checkpoint", last: base}}}
 	for _, current := range s.sources {
 		longestEndOffset = max(longestEndOffset, current.last.EndOffset)
 	}
@@ -134,6 +150,9 @@ func (s *selection) mergeSources(ctx context.Context, config Config, built *outp
 		batch, holders, err := merged.peekBatch()
 		if err == nil && batch == nil && s.fillGap(ctx, merged) {
 			continue
+		}
+		if originError := s.checkOrigin(merged.logPosition, err == nil && batch == nil); originError != nil {
+			return originError
 		}
 		isAtLimit := config.EndOffset != nil && merged.logPosition.EndOffset >= *config.EndOffset
 		switch {

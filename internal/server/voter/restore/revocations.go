@@ -27,6 +27,9 @@ func (s *selection) readRemainingBatches(ctx context.Context) error {
 // cluster or history with the same start has revoked is as compromised in the selected one.
 func (s *selection) readOtherObjects(ctx context.Context, reader *archive.Reader) error {
 	scannedKeys := map[string]bool{}
+	for _, key := range s.origin.skippedKeys {
+		scannedKeys[key] = true
+	}
 	for _, current := range s.opened {
 		for _, key := range current.scannedKeys {
 			scannedKeys[key] = true
@@ -66,7 +69,7 @@ func (s *selection) maySharePrefix(ctx context.Context, reader *archive.Reader, 
 	return reader.MayContainLogPosition(ctx, histories, s.first)
 }
 
-// findFirstLogPosition describes the first batch of the log, which a restored cluster shares with its source. It is zero if no copy has it.
+// findFirstLogPosition returns selection.first from the sources.
 func (s *selection) findFirstLogPosition() (event.LogPosition, error) {
 	// The archive is the last source, and has only committed batches.
 	for _, current := range slices.Backward(s.sources) {

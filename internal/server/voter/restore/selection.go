@@ -32,7 +32,9 @@ type selection struct {
 	listings map[event.ClusterID]archive.Listing
 	// manifests has those of listings that are intact.
 	manifests map[event.ClusterID]archive.Manifest
-	// first is the result of findFirstLogPosition.
+	origin    origin
+	limits    *originLimits
+	// first describes the first batch of the log, which a restored cluster shares with its source. It is zero if no copy has it.
 	first event.LogPosition
 	// revocations has those of all copies that the restored log lacks so far.
 	revocations tokenstore.RevocationSet
@@ -91,14 +93,16 @@ func (s *selection) selectSources(ctx context.Context, reader *archive.Reader, c
 		}
 	}
 	if config.Store != nil {
-		if err := s.addArchive(ctx, reader, config); err != nil {
-			return nil, err
-		}
+		err = s.addArchive(ctx, reader, config)
+	} else {
+		err = s.selectOrigin(ctx, reader, config, archive.Catalog{})
 	}
-	if err := s.markPreferred(config.Preferred); err != nil {
+	if err = cmp.Or(err, s.markPreferred(config.Preferred)); err != nil {
 		return nil, err
 	}
-	s.first, err = s.findFirstLogPosition()
+	if s.first.Index == 0 {
+		s.first, err = s.findFirstLogPosition()
+	}
 	return clusters, err
 }
 
@@ -152,6 +156,9 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 		}
 	}
 	catalog, err := selectHistory(histories, config)
+	if err == nil {
+		err = s.selectOrigin(ctx, reader, config, catalog)
+	}
 	if err != nil {
 		return err
 	}
@@ -160,7 +167,7 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 	if len(histories.Catalogs) <= 1 {
 		newer = histories.DamagedObjects
 	}
-	archived := newArchiveSource(ctx, reader, catalog, newer, s.revocations)
+	archived := newArchiveSource(ctx, reader, catalog, s.origin.base, newer, s.revocations)
 	archived.label, archived.unprovenReason = "the archive "+config.Store.String(), unprovenReason
 	if histories.Damage != nil {
 		archived.syncedIndex, archived.endDamage, archived.damageReason = histories.EndIndex, histories.Damage, histories.Damage.Error()

@@ -74,7 +74,10 @@ func newDirectorySource(directory string, survivor *voterstore.ReadOnlyStore, re
 // getHistoryName returns the file name of the last object.
 func getHistoryName(catalog archive.Catalog) string { return path.Base(catalog.GetLast().GetKey()) }
 
-func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archive.Catalog, newer []archive.Reference, revocations tokenstore.RevocationSet) *source {
+// newArchiveSource omits the objects through skipped.
+func newArchiveSource(
+	ctx context.Context, reader *archive.Reader, catalog archive.Catalog, skipped archive.Reference, newer []archive.Reference, revocations tokenstore.RevocationSet,
+) *source {
 	last := catalog.GetLast().End
 	s := &source{name: getHistoryName(catalog), last: last, commitIndex: last.Index, syncedIndex: last.Index, revocations: revocations}
 	ctx, cancel := context.WithCancel(ctx)
@@ -82,7 +85,10 @@ func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archi
 	var scanError error
 	go func() {
 		defer close(objects)
-		scanError = reader.ScanObjects(ctx, catalog, func(object archive.ScannedObject) error {
+		if skipped.Number == 0 {
+			skipped = archive.Reference{}
+		}
+		scanError = reader.ScanObjectsAfter(ctx, catalog, skipped, func(object archive.ScannedObject) error {
 			select {
 			case objects <- object:
 				return nil

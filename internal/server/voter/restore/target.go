@@ -42,7 +42,7 @@ func openTarget(directory string) (_ *target, err error) {
 		return nil, fmt.Errorf("%w; stop the member that uses it, and restore into an empty --data-dir", err)
 	}
 	if err = prepareDirectory(directory); err == nil {
-		t.index, err = dedup.Open(dedup.Config{FS: vfs.OS, Directory: filepath.Join(directory, dedup.DirectoryName), Hash: dedup.SipHash, Key: dedup.Key{drawSecret(), drawSecret()}})
+		t.index, err = dedup.Open(dedup.Config{FS: vfs.OS, Directory: filepath.Join(directory, dedup.DirectoryName), Hash: dedup.SipHash, Key: dedup.GenerateKey()})
 	}
 	if err != nil {
 		t.lock.Close()
@@ -89,6 +89,18 @@ func removeOutput(directory string) error {
 		}
 	}
 	return vfs.OS.SyncDirectory(directory)
+}
+
+// adoptIndex copies the summaries of index, so that the new cluster takes appends at full speed from its start.
+func (t *target) adoptIndex(ctx context.Context, index dedup.ArchivedIndex, store dedup.ObjectReader) (err error) {
+	t.index.SetArchivedIndex(index, index.GetEnd())
+	for isDownloaded := true; isDownloaded && err == nil; {
+		isDownloaded, err = t.index.DownloadSummary(ctx, store)
+	}
+	if err != nil {
+		return err
+	}
+	return t.maintainIndex()
 }
 
 func (t *target) indexBatch(batch event.Batch) error {

@@ -2,6 +2,7 @@ package sequencing
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,6 +42,11 @@ func (p *lookupPool) serveArchivedSearches(ctx context.Context) {
 				ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 				defer cancel()
 				result, err := p.lookUpWithArchive(ctx, job.requestID, nil)
+				// A client checks its last append when it reconnects, which an outage of the archive must not prevent.
+				isUnread := err != nil && !errors.As(err, new(batchRequiredError))
+				if isUnread && job.expectedOffset != nil && p.indexer.index.HasSummaryMatch(job.requestID, *job.expectedOffset) {
+					result, err = dedup.Result{IsFound: true, Original: dedup.Original{Offset: *job.expectedOffset}}, nil
+				}
 				p.routeResult(job, result, err)
 				return nil
 			})

@@ -1,0 +1,257 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// A checkpoint is the replicated state and the request ID index of a prefix of the archived log. Its objects are immutable:
+//
+//	CLUSTER_ID/index/VERSION-TIME-RANDOM/checkpoint                  a Checkpoint
+//	CLUSTER_ID/index/VERSION-TIME-RANDOM/state                       a snapshot of the replicated state
+//	CLUSTER_ID/index/VERSION-TIME-RANDOM/{entries,summary}-NUMBER    a run of the index
+//
+// VERSION is that of CheckpointKey when the directory was written. Only the next write of that key can add it to a checkpoint.
+// TIME is the writer's, in seconds since 1970.
+const (
+	// CheckpointKey holds the CheckpointReference of the newest checkpoint in the replicated state. It needs feature level 4.
+	CheckpointKey       = logstate.ArchivePrefix + "checkpoint"
+	checkpointVersion   = 1
+	checkpointName      = "checkpoint"
+	indexDirectoryName  = "index"
+	maxCheckpointBytes  = 1 << 20
+	maxStateObjectBytes = 1 << 30
+)
+
+// CheckpointReference names a checkpoint, and the last batch that its replicated state covers. The zero value is none.
+type CheckpointReference struct {
+	Key       string       `json:"key"`
+	EndIndex  event.Index  `json:"end_index"`
+	EndOffset event.Offset `json:"end_offset"`
+}
+
+// BuildWrite returns the write of CheckpointKey, which deletes it for the zero value:
+//
+//	version u8 | key bytes | end index uvarint | end offset uvarint
+func (r CheckpointReference) BuildWrite() event.StateWrite {
+	if r.Key == "" {
+		return event.StateWrite{Key: CheckpointKey}
+	}
+	encoder := wire.Encoder{Buffer: []byte{checkpointVersion}}
+	encoder.PutString(r.Key)
+	encoder.PutUvarint(uint64(r.EndIndex))
+	encoder.PutUvarint(uint64(r.EndOffset))
+	return event.StateWrite{Key: CheckpointKey, Value: encoder.Buffer}
+}
+
+// checkpointRecord is the entry of CheckpointKey.
+type checkpointRecord struct {
+	CheckpointReference
+	version event.Index
+}
+
+// decodeCheckpointRecord takes the state's entries under CheckpointKey. An unreadable one names no checkpoint.
+func decodeCheckpointRecord(entries []service.StateEntry) checkpointRecord {
+	if len(entries) == 0 {
+		return checkpointRecord{}
+	}
+	decoder := wire.NewDecoder(entries[0].Value)
+	decoder.ReadVersion("checkpoint record", checkpointVersion)
+	decoded := CheckpointReference{Key: decoder.ReadString(), EndIndex: event.Index(decoder.ReadUvarint()), EndOffset: event.Offset(decoder.ReadUvarint())}
+	if decoder.Finish() != nil {
+		decoded = CheckpointReference{}
+	}
+	return checkpointRecord{CheckpointReference: decoded, version: entries[0].Version}
+}
+
+func (a *Archiver) getCheckpointRecord() checkpointRecord {
+	return decodeCheckpointRecord(a.voter.ListState(CheckpointKey))
+}
+
+// GetCheckpointIndex returns the last batch that the replicated state of the newest checkpoint covers, or 0.
+func (a *Archiver) GetCheckpointIndex() event.Index { return a.getCheckpointRecord().EndIndex }
+
+// Checkpoint is the contents of a checkpoint's first object.
+type Checkpoint struct {
+	key string
+	// End is the last batch that the replicated state covers. Index ends there too, unless it is being rebuilt.
+	// Index omits only the request IDs that this state has trimmed.
+	End   event.LogPosition
+	Index dedup.ArchivedIndex
+	// logBytes was Catalog.TotalBytes when a checkpoint last reached the end of the archive.
+	logBytes int64
+	// trimmed is logstate.Trim.Last of the state.
+	trimmed event.LogPosition
+	state   stateObject
+}
+
+type stateObject struct {
+	key  string
+	size int64
+	hash uint64
+}
+
+// GetReference returns the zero value for the zero Checkpoint.
+func (c Checkpoint) GetReference() CheckpointReference {
+	return CheckpointReference{Key: c.key, EndIndex: c.End.Index, EndOffset: c.End.EndOffset}
+}
+
+// listDirectories returns the key prefixes of all objects of c.
+func (c Checkpoint) listDirectories() []string {
+	return append(c.Index.ListDirectories(), path.Dir(c.key), path.Dir(c.state.key))
+}
+
+// encode returns the payload of a checksummed file:
+//
+//	version u8 | end log position | log bytes uvarint | trimmed log position | state key bytes | size uvarint | XXH3 u64 | dedup.ArchivedIndex
+func (c Checkpoint) encode() []byte {
+	encoder := wire.Encoder{Buffer: []byte{checkpointVersion}}
+	c.End.Encode(&encoder)
+	encoder.PutUvarint(uint64(c.logBytes))
+	c.trimmed.Encode(&encoder)
+	encoder.PutString(c.state.key)
+	encoder.PutUvarint(uint64(c.state.size))
+	encoder.PutUint64(c.state.hash)
+	c.Index.Encode(&encoder)
+	return encoder.Buffer
+}
+
+func decodeCheckpoint(key string, payload []byte) (Checkpoint, error) {
+	decoder := wire.NewDecoder(payload)
+	decoder.ReadVersion("archived checkpoint", checkpointVersion)
+	decoded := Checkpoint{
+		key: key, End: event.DecodeLogPosition(decoder), logBytes: int64(decoder.ReadUvarint()), trimmed: event.DecodeLogPosition(decoder),
+		state: stateObject{key: decoder.ReadString(), size: int64(decoder.ReadUvarint()), hash: decoder.ReadUint64()},
+		Index: dedup.DecodeArchivedIndex(decoder),
+	}
+	if decoded.state.size <= 0 || decoded.state.size > maxStateObjectBytes {
+		decoder.Failf("the state has %d bytes, expected 1 to %d", decoded.state.size, maxStateObjectBytes)
+	}
+	return decoded, decoder.Finish()
+}
+
+// ReadCheckpoint reads the first object of a checkpoint. It wraps ErrDamaged if that is missing or damaged.
+func (r *Reader) ReadCheckpoint(ctx context.Context, key string) (Checkpoint, error) {
+	contents, err := r.readSmallObject(ctx, key, maxCheckpointBytes)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	payload, err := vfs.DecodeChecksummed(contents)
+	if err != nil {
+		return Checkpoint{}, newDamageError(key, err)
+	}
+	return decodeCheckpoint(key, payload)
+}
+
+// ReadState returns the replicated state of checkpoint. It wraps ErrDamaged if that is missing or damaged.
+func (r *Reader) ReadState(ctx context.Context, checkpoint Checkpoint) (*logstate.Machine, error) {
+	snapshot, err := r.readRange(ctx, checkpoint.state.key, 0, checkpoint.state.size)
+	if err != nil {
+		return nil, err
+	}
+	if xxh3.Hash(snapshot) != checkpoint.state.hash {
+		return nil, newDamageError(checkpoint.state.key, vfs.ErrCorrupt)
+	}
+	return logstate.Decode(snapshot)
+}
+
+// VerifyCheckpoint reads every object of the checkpoint at key. It wraps ErrDamaged if one is missing or damaged.
+func (r *Reader) VerifyCheckpoint(ctx context.Context, key string) error {
+	checkpoint, err := r.ReadCheckpoint(ctx, key)
+	if err == nil {
+		_, err = r.ReadState(ctx, checkpoint)
+	}
+	if err == nil {
+		err = checkpoint.Index.Verify(ctx, r.GetIndexReader())
+	}
+	if _, isDamage := errors.AsType[*dedup.ArchivedDamageError](err); isDamage {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+func getIndexDirectory(clusterID event.ClusterID) string {
+	return path.Join(clusterID.String(), indexDirectoryName)
+}
+
+// indexKey is the parsed key of an object of a checkpoint.
+type indexKey struct {
+	directory    string
+	version      event.Index
+	writeTime    time.Time
+	isCheckpoint bool
+}
+
+func parseIndexKey(key string) (parsed indexKey, isValid bool) {
+	parts, seconds := strings.Split(key, "/"), int64(0)
+	if len(parts) != 4 || parts[1] != indexDirectoryName {
+		return indexKey{}, false
+	}
+	_, err := fmt.Sscanf(parts[2], "%d-%d-", &parsed.version, &seconds)
+	parsed.directory, parsed.writeTime, parsed.isCheckpoint = path.Dir(key), time.Unix(seconds, 0), parts[3] == checkpointName
+	return parsed, err == nil
+}
+
+// checkpointWriter writes the objects of the checkpoint that is to replace the record with version.
+type checkpointWriter struct {
+	store     indexStore
+	clusterID event.ClusterID
+	version   event.Index
+}
+
+func (w checkpointWriter) newDirectory() string {
+	return fmt.Sprintf("%s/%015d-%d-%s", getIndexDirectory(w.clusterID), w.version, time.Now().Unix(), strings.ToLower(rand.Text()))
+}
+
+func (w checkpointWriter) getIndexWriter() dedup.ArchiveWriter {
+	return dedup.ArchiveWriter{Store: w.store, NewDirectory: w.newDirectory}
+}
+
+// writeCheckpoint stores next, whose index is stored already. Unless machine is nil, it replaces the state of next.
+func (w checkpointWriter) writeCheckpoint(ctx context.Context, next Checkpoint, machine *logstate.Machine) (_ Checkpoint, err error) {
+	directory := w.newDirectory()
+	if next.key = path.Join(directory, checkpointName); machine != nil {
+		snapshot := machine.Encode()
+		next.End, next.trimmed = machine.LogPosition(), machine.GetTrim().Last
+		next.state = stateObject{key: path.Join(directory, "state"), size: int64(len(snapshot)), hash: xxh3.Hash(snapshot)}
+		err = w.store.WriteObject(ctx, next.state.key, snapshot)
+	}
+	if err == nil {
+		err = w.store.WriteObject(ctx, next.key, vfs.EncodeChecksummed(next.encode()))
+	}
+	return next, err
+}
+
+// AddCheckpoint stores a checkpoint of machine, and of the index that buildIndex writes for the same batches.
+// It is for generated archives, because it records nothing in a replicated state.
+func (w Writer) AddCheckpoint(
+	ctx context.Context, machine *logstate.Machine, buildIndex func(dedup.ArchiveWriter) (dedup.ArchivedIndex, error),
+) (Checkpoint, error) {
+	writer := checkpointWriter{store: indexStore{reader: w.rangeReader}, clusterID: w.ClusterID}
+	index, err := buildIndex(writer.getIndexWriter())
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	return writer.writeCheckpoint(ctx, Checkpoint{Index: index}, machine)
+}
+
+func findEarlier(a, b event.LogPosition) event.LogPosition {
+	if b.Index < a.Index {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,30 @@
+package archive
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/backoff"
+)
+
+// Checkpoints. See journal/archived-index.md.
+const (
+	// A checkpoint is due once the archive has defaultCheckpointEventCount events or maxCheckpointLogBytes after the last one.
+	// That bounds what a restore replays, to about two seconds. Each checkpoint uploads the whole replicated state.
+	defaultCheckpointEventCount = 1_000_000
+	maxCheckpointLogBytes       = 1 << 30
+	// maxExtensionEntries take 32 MiB of memory. With maxExtensionLogBytes they bound the work that a kill repeats.
+	maxExtensionEntries  = 2 << 20
+	maxExtensionLogBytes = 4 << 30
+	// checkpointReadBytes is one read of the archived log.
+	checkpointReadBytes    = 4 << 20
+	checkpointPollInterval = 500 * time.Millisecond
+	// checkpointScrubInterval is how often the writer reads the newest checkpoint and its state again.
+	checkpointScrubInterval = time.Hour
+	// The leader lists the objects of checkpoints deletionPassCount times in each grace period.
+	deletionPassCount = 8
+	// minDamageDuration is how long an object of a checkpoint must stay damaged before it is replaced.
+	minDamageDuration = 10 * time.Second
+)
+
+// checkpointBackoff bounds the unused objects that failed attempts leave.
+var checkpointBackoff = backoff.Policy{Min: time.Second, Max: time.Minute}

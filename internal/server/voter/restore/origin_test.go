@@ -1,0 +1,197 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+func replayState(t *testing.T, log []event.Batch) *logstate.Machine {
+	machine := logstate.NewMachine(event.LogPosition{})
+	for _, batch := range log {
+		segmenttest.RequireNoError(t, machine.Apply(batch))
+	}
+	return machine
+}
+
+// uploadCheckpoint stores a checkpoint of log, which only the listing shows.
+func uploadCheckpoint(t *testing.T, store objectstore.Store, log []event.Batch) {
+	writer, machine := archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: testClusterID}, replayState(t, log)
+	_, err := writer.AddCheckpoint(t.Context(), machine, func(indexWriter dedup.ArchiveWriter) (dedup.ArchivedIndex, error) {
+		extension := dedup.NewArchivedIndex(dedup.GenerateKey()).Trim(machine.GetTrim().Last).StartExtension(dedup.SipHash)
+		for _, batch := range log {
+			segmenttest.RequireNoError(t, extension.AddBatch(batch))
+		}
+		return indexWriter.WriteExtension(t.Context(), extension)
+	})
+	segmenttest.RequireNoError(t, err)
+}
+
+// newCheckpointedStore has log in objects of 10 batches, and a checkpoint of the first 45.
+func newCheckpointedStore(t *testing.T, log []event.Batch) objectstore.Store {
+	store := newStore(t)
+	uploadLog(t, store, log, 10)
+	uploadCheckpoint(t, store, log[:45])
+	return store
+}
+
+func globStore(t *testing.T, store objectstore.Store, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(store.String(), testClusterID.String(), pattern))
+	if segmenttest.RequireNoError(t, err); len(paths) == 0 {
+		t.Fatalf("the archive has no %s", pattern)
+	}
+	return paths
+}
+
+// requireRestoredIDs expects the restored directory to find the request IDs of log from startOffset on, and to prove all others absent.
+func requireRestoredIDs(t *testing.T, config Config, log []event.Batch, startOffset event.Offset) Result {
+	t.Helper()
+	result, directory, err := runRestore(t, config)
+	segmenttest.RequireNoError(t, err)
+	index, err := dedup.Open(dedup.Config{
+		FS: vfs.OS, Directory: filepath.Join(directory, dedup.DirectoryName), Hash: dedup.SipHash, Archive: archive.NewReader(config.Store, time.Minute).GetIndexReader(),
+	})
+	segmenttest.RequireNoError(t, err)
+	defer index.Close()
+	index.SetStart(logstate.FindTrim(logstate.ListCheckpointEntries(vfs.OS, directory, event.ClusterID{}, logstate.TrimKey)...).Last)
+	store, image, err := voterstore.Open(getVoterConfig(t, directory, "a"))
+	segmenttest.RequireNoError(t, err)
+	defer store.Close()
+	for _, batch := range image.Tail {
+		segmenttest.RequireNoError(t, index.Insert(batch))
+	}
+	readBatch := func(offset event.Offset) (event.Batch, error) {
+		return log[slices.IndexFunc(log, func(batch event.Batch) bool { return batch.EndOffset() > offset })], nil
+	}
+	for _, batch := range log {
+		for stored := range batch.Directory() {
+			found, err := index.LookupWithArchive(t.Context(), string(stored.RequestID), readBatch)
+			expected := dedup.Result{AbsentBefore: result.EndOffset}
+			if stored.Offset >= startOffset && stored.Offset < result.EndOffset {
+				expected = dedup.Result{IsFound: true, Original: dedup.Original{Offset: stored.Offset, EventCount: 1, ContentDigest: found.Original.ContentDigest}}
+			}
+			if err != nil || found != expected || index.LacksSummaries() {
+				t.Fatalf("the ID at offset %d has the result %+v and %v, expected %+v", stored.Offset, found, err, expected)
+			}
+		}
+	}
+	return result
+}
+
+// recordingStore has the number of requested bytes for each key.
+type recordingStore struct {
+	objectstore.Store
+	mutex     sync.Mutex
+	readBytes map[string]int64
+}
+
+func (s *recordingStore) OpenRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	s.mutex.Lock()
+	s.readBytes[key] += length
+	s.mutex.Unlock()
+	return s.Store.OpenRange(ctx, key, offset, length)
+}
+
+func TestRestoreReadsNoObjectBeforeTheCheckpoint(t *testing.T) {
+	log := buildLog(60)
+	store := &recordingStore{Store: newCheckpointedStore(t, log), readBytes: map[string]int64{}}
+	if result := requireRestoredIDs(t, Config{Store: store}, log, 0); result.UnreadEndOffset != 40 || result.EndOffset != 60 {
+		t.Errorf("the result is %+v, expected 40 unread events of 60", result)
+	}
+	// The first batch identifies the log among the clusters of a shared archive.
+	for _, path := range globStore(t, store, "objects/*/*")[1:4] {
+		if byteCount := store.readBytes[strings.TrimPrefix(path, store.String()+"/")]; byteCount > 0 {
+			t.Errorf("the restore read %d bytes of %s", byteCount, path)
+		}
+	}
+	requireRestoredLog(t, Config{Store: store}, log)
+}
+
+func TestRestoreIgnoresACheckpointOfAnotherLog(t *testing.T) {
+	log := buildLog(60)
+	for name, config := range map[string]Config{"later": {EndOffset: new(event.Offset(30))}, "forked": {}, "forked and hidden by damage": {}} {
+		config.Store = newStore(t)
+		uploadLog(t, config.Store, log, 10)
+		if name == "later" {
+			uploadCheckpoint(t, config.Store, log[:45])
+		} else {
+			uploadCheckpoint(t, config.Store, extendLog(log[:20], 2, 25, 45, "fork"))
+		}
+		if name == "forked and hidden by damage" {
+			damageBatch(t, config.Store.String(), log[44])
+			config.SourceDirectories = []string{writeVoter(t, "a", log)}
+		}
+		if result := requireRestoredIDs(t, config, log, 0); result.UnreadEndOffset > 0 {
+			t.Errorf("%s: the restore skipped %d events", name, result.UnreadEndOffset)
+		}
+	}
+}
+
+func TestRestoreReplaysTheLogForADamagedCheckpoint(t *testing.T) {
+	log := buildLog(60)
+	for _, name := range []string{"checkpoint", "state", "summary-000000"} {
+		store := newCheckpointedStore(t, log)
+		segmenttest.RequireNoError(t, os.Truncate(globStore(t, store, "index/*/"+name)[0], 10))
+		requireRestoredIDs(t, Config{Store: store}, log, 0)
+	}
+}
+
+func TestObjectsBeforeTheCheckpointAreReportedOrReplaced(t *testing.T) {
+	log := buildLog(60)
+	store := newCheckpointedStore(t, log)
+	segmenttest.RequireNoError(t, os.Remove(globStore(t, store, "objects/*/*")[1]))
+	requireFailure(t, Config{Store: store}, "lacks 1 objects before offset 40")
+	requireRestoredIDs(t, Config{Store: store, AcceptsLoss: true}, log, 0)
+	requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log)}}, log)
+	outdated := Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log[:5])}}
+	requireFailure(t, outdated, "events from offset 10 are damaged or missing")
+	if outdated.AcceptsLoss = true; requireRestoredIDs(t, outdated, log, 0).EndOffset != 60 {
+		t.Error("a lost object before the checkpoint ended the restored log")
+	}
+}
+
+// buildTrimmedLog has 60 batches, of which batch 32 trims the first 25.
+func buildTrimmedLog(t *testing.T) []event.Batch {
+	log := buildLog(30)
+	levelBatch := event.UnencodedBatch{Term: 1, Timestamp: segmenttest.GetLogPosition(log).Timestamp, FeatureLevel: wire.FeatureLevel4}
+	log = append(log, levelBatch.Encode(event.CodecNone).AttachTo(segmenttest.GetLogPosition(log)))
+	log = append(log, buildControlBatch(segmenttest.GetLogPosition(log), event.StateWrite{Key: logstate.TrimKey, Value: logstate.EncodeTrim(log[24].LogPosition(), nil)}))
+	if trim := replayState(t, log).GetTrim(); trim.Last.Index != 25 {
+		t.Fatalf("the trim is %+v", trim)
+	}
+	return extendLog(log, 1, 28, 60, "later")
+}
+
+func TestTrimmedArchiveIsRestoredFromItsCheckpoint(t *testing.T) {
+	log := buildTrimmedLog(t)
+	store := newCheckpointedStore(t, log)
+	paths := globStore(t, store, "objects/*/*")
+	segmenttest.RequireNoError(t, errors.Join(os.Remove(paths[0]), os.Remove(paths[1])))
+	requireRestoredIDs(t, Config{Store: store}, log, 25)
+	requireRestoredIDs(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log)}}, log, 25)
+}
+
+func TestTrimmedDirectoryIsRestoredFromItsState(t *testing.T) {
+	log := buildTrimmedLog(t)
+	directory := writeVoter(t, "a", log)
+	segmenttest.RequireNoError(t, logstate.WriteCheckpoint(vfs.OS, directory, testClusterID, replayState(t, log[:40])))
+	removeFirstSegments(t, directory, 1)
+	requireRestoredIDs(t, Config{SourceDirectories: []string{directory}, AcceptsLoss: true}, log, 25)
+}
