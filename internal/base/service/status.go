@@ -34,6 +34,8 @@ type Status struct {
 	State State  `json:"state"`
 	// Zone is the member's --zone.
 	Zone string `json:"zone,omitempty"`
+	// CrossZoneSentBytes counts what this process has sent over TCP to members of other zones.
+	CrossZoneSentBytes uint64 `json:"cross_zone_sent_bytes,omitempty"`
 	// Version is that of the member's binary.
 	Version string `json:"version"`
 	// UptimeMilliseconds is the member's monotonic clock when it took this status.
@@ -45,6 +47,8 @@ type Status struct {
 	Leader    *string      `json:"leader"`
 	Term      event.Term   `json:"term"`
 	EndOffset event.Offset `json:"end_offset"`
+	// StartOffset is the first offset that no trim has removed.
+	StartOffset event.Offset `json:"start_offset"`
 	// HasQuorum is true while the member knows a leader whose commits are not stalled.
 	HasQuorum bool `json:"has_quorum"`
 	// IsCommitStalled is as in Leadership.

@@ -25,9 +25,11 @@ import (
 //	KindFind    request ID bytes | [expected offset plus 1, uvarint]
 //	KindAttest  attestation bytes
 //	KindClusterCommand  service.ClusterCommand, JSON bytes
+//	KindTrim    service.TrimRequest, JSON bytes
 //	KindCheckKafkaConsumer  routing key u64
 //	KindTransfer  successor bytes
 //	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
+//	KindTicket  from wire version 4: [reservation ms uvarint | cursor name bytes]
 //	KindDiscover  [DiscoveryQuery]
 //	KindSetSetting  name bytes | value bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
@@ -60,12 +62,16 @@ type Request struct {
 	Successor string
 	// Assignment is set for KindAssignVoter.
 	Assignment *service.AssignRequest
+	// Reservation, unless 0, makes KindTicket reserve the cursor with Cursor.Name.
+	Reservation time.Duration
 	// Discovery may be set for KindDiscover.
 	Discovery *DiscoveryQuery
 	// Setting is set for KindSetSetting, with only Name and Value.
 	Setting *service.Setting
 	// RoutingKey is the subject of KindCheckKafkaConsumer.
 	RoutingKey uint64
+	// Trim is set for KindTrim.
+	Trim *service.TrimRequest
 	// ClusterCommand is set for KindClusterCommand.
 	ClusterCommand *service.ClusterCommand
 }
@@ -99,6 +105,11 @@ func (r *Request) Encode(buffer []byte) []byte {
 		}
 	case KindAssignVoter:
 		encodeAssignRequest(&encoder, r.Assignment)
+	case KindTicket:
+		if r.Reservation > 0 {
+			encodeDuration(&encoder, r.Reservation)
+			encoder.PutString(r.Cursor.Name)
+		}
 	case KindDiscover:
 		r.Discovery.encode(&encoder)
 	case KindSetSetting:
@@ -109,7 +120,9 @@ func (r *Request) Encode(buffer []byte) []byte {
 	case KindTransfer:
 		encoder.PutString(r.Successor)
 	case KindClusterCommand:
-		encodeClusterCommand(&encoder, r.ClusterCommand)
+		encodeJSON(&encoder, r.ClusterCommand)
+	case KindTrim:
+		encodeJSON(&encoder, r.Trim)
 	case KindAttest:
 		encoder.PutString(string(r.Attestation))
 	}
@@ -147,6 +160,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		err = event.ValidateRequestID("request ID", request.RequestID)
 	case KindAssignVoter:
 		request.Assignment = decodeAssignRequest(decoder)
+	case KindTicket:
+		decodeReservation(decoder, &request)
 	case KindDiscover:
 		request.Discovery = decodeDiscoveryQuery(decoder)
 	case KindSetSetting:
@@ -156,14 +171,16 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	case KindTransfer:
 		request.Successor = decoder.ReadString()
 	case KindClusterCommand:
-		request.ClusterCommand = decodeClusterCommand(decoder)
+		request.ClusterCommand = decodeJSON[service.ClusterCommand](decoder, "cluster command")
+	case KindTrim:
+		request.Trim = decodeJSON[service.TrimRequest](decoder, "trim")
 	case KindAttest:
 		request.Attestation = service.Attestation(decoder.ReadString())
 		if request.Attestation != service.AttestNotRestored {
 			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q. To replace a voter, use `quorlog voters assign`",
 				request.Attestation, service.AttestNotRestored)
 		}
-	case KindTicket, KindListTopics, KindListSettings, KindStatus, KindMembers, KindPing, KindElections, KindElectionEvents:
+	case KindListTopics, KindListSettings, KindStatus, KindMembers, KindPing, KindElections, KindElectionEvents:
 	default:
 		decoder.Failf("frame kind %d is not a request", frame.Kind)
 	}

@@ -124,8 +124,9 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	retained.hasServed = true
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
 	for _, run := range []func(context.Context){
-		c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings,
+		c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.followLeaderZones, c.exchangeReadings,
 		c.runCatchUp, c.features.run, c.creation.logWait, c.followAssignments, c.assigner.run, c.forker.commitLineage,
+		c.tieredLog.followTrims, c.tieredLog.maintainLedger,
 	} {
 		defer member.StartComponent(run)()
 	}
@@ -137,6 +138,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 		Appender: host.Uplink,
 		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
 		KeyIndex: keyindex.NewClient(c.log), AddCursorStatus: reporter.addCursorStatus, ClusterCommander: c.creation, Assigner: c.assigner,
+		Trimmer: c.tieredLog,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:        c.mesh.serveConn,
 			transport.ChannelLeaderProbe: leaderprobe.ServeConn,
@@ -204,19 +206,21 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		MaxPendingBytes: int(config.Memory.PendingBytes), DigestBytes: config.Memory.DigestBytes, HasFewThreads: hasFewThreads,
 		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
-		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
+		IndexArchive: c.tieredLog.newIndexReader(),
+		Log:          c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		EstimateLatestTime: c.wallClocks.estimateLatestTime,
 		FindPartitionCount: func(topic string) int { return c.state.FindPartitionCount(topic) },
 		ConfirmCommit:      leaderService{consensus: c}.ConfirmCommit,
 		GetAppendRefusal:   c.tieredLog.getAppendRefusal,
 	})
 	c.state = openState(host, c.log, c.tieredLog.Base)
+	c.tieredLog.openCheckpointer()
 	c.features = newFeatureLevel(c, image.Committed.Index)
 	c.watcher = leaderprobe.New(leaderprobe.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})
 	c.elections = electionlog.NewRecorder(config.Name, c.getEvidenceLocked)
 	c.uplinkServer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{consensus: c}, GetLeadership: c.getLeadership,
-		GetLeaderSilence: c.getLeaderSilence, Client: host.Uplink, Logger: config.Logger,
+		GetLeaderSilence: c.getLeaderSilence, GetZone: host.Membership.GetZone, Client: host.Uplink, Logger: config.Logger,
 		HasFewThreads: hasFewThreads, GetIncarnationNonce: func() uint64 { return c.mesh.nonce },
 	})
 	host.Membership.Subscribe(c.observeMember)

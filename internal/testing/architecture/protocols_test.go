@@ -15,8 +15,8 @@ var (
 )
 
 var protocolDirectories = []string{
-	"server/voter/node", "server/voter/logclock", "write/sequencer", "write/block", "write/forward", "write/admission", "read/plan",
-	"detect/failover", "detect/pathcheck", "detect/slowleader", "detect/slowgateway", "detect/swim", "consensus/raft",
+	"server/voter/node", "server/voter/logclock", "write/sequencer", "write/block", "write/forward", "write/admission", "read/plan", "archive/trimplan",
+	"detect/failover", "detect/pathcheck", "detect/slowleader", "detect/slowgateway", "detect/swim", "consensus/raft", "api/kafka/producer",
 }
 
 // A protocol that breaks this rule does not replay from a simulator's seed.

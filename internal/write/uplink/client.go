@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -49,6 +50,8 @@ type Client struct {
 	receiptKey    block.ReceiptKey
 	votersChanged notify.Signal
 	confirmations confirmationRounds
+	// logStart is nil until the log is trimmed.
+	logStart atomic.Pointer[event.LogPosition]
 	// log is nil until SetLog.
 	log CommittedLog
 

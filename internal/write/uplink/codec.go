@@ -66,6 +66,8 @@ const (
 	outcomeCommit
 	outcomeProblem
 	outcomeDocument
+	// outcomeTrimmedCommit has the last trimmed batch after the commit. A trim needs feature level 4.
+	outcomeTrimmedCommit = 9
 )
 
 type announcement struct {
@@ -200,6 +202,10 @@ func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
 	case reply.Document != "":
 		encoder.PutUint8(outcomeDocument)
 		encoder.PutString(reply.Document)
+	case reply.LogStart != nil:
+		encoder.PutUint8(outcomeTrimmedCommit)
+		reply.Commit.Encode(encoder)
+		reply.LogStart.Encode(encoder)
 	case reply.Commit != event.LogPosition{}:
 		encoder.PutUint8(outcomeCommit)
 		reply.Commit.Encode(encoder)
@@ -217,6 +223,8 @@ func decodeReply(payload []byte) (forward.Reply, error) {
 		reply.Receipt = event.DecodeReceipt(decoder)
 	case outcomeCommit:
 		reply.Commit = event.DecodeLogPosition(decoder)
+	case outcomeTrimmedCommit:
+		reply.Commit, reply.LogStart = event.DecodeLogPosition(decoder), new(event.DecodeLogPosition(decoder))
 	case outcomeDocument:
 		reply.Document = decoder.ReadString()
 	case outcomeProblem:
