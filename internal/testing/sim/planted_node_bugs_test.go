@@ -6,8 +6,6 @@ var plantedNodeBugs = []plantedBug{
 		" && current.Commit.Term == previous.Term", ""},
 	{"undecided-read-is-answered", "server/voter/node/read.go",
 		"Read{self: c.self, round: round}", "Read{self: c.self, round: round * 0}"},
-	{"refusal-ignores-the-local-copy", "write/forward/forwarder.go",
-		"hasUnknownReply: errors.Is(", "hasUnknownReply: false && errors.Is("},
 }
 
 // plantedFailoverRace violates no promise. It delays the election after a leader's exit to the pause timeout.

@@ -12,8 +12,8 @@ import (
 // Grantor decides the credit that the leader states. It is the same for each client of every member, so it
 // limits only the clients that send the most. The zero value limits none. It is safe for concurrent use.
 //
-// A client that had F bytes in flight at an append that took the residence R gets the same rate with F*T/R at the
-// target residence T. The credit is the highest such value. Each sample is consistent in itself, so the control has no lag.
+// Appends that took the residence R would have taken the target T with T/R times the bytes in flight. Each block states the bytes
+// that its client had in flight then, so the credit follows from the stored appends alone, however long they have waited.
 type Grantor struct {
 	backlogBytes atomic.Int64
 	// limitBytes is 0 for maxCreditBytes.
@@ -21,15 +21,18 @@ type Grantor struct {
 	isCongested atomic.Bool
 	// These are a time.Duration. baseCommitDuration is the part of commitDuration that is no queue of batches.
 	commitDuration, previousCommitDuration, baseCommitDuration, latency atomic.Int64
-	// These are a clock.Instant: of the last stored append, the last late one, the end of the last idle period and of the last stall.
-	storedAt, lateAt, busySince, resumedAt atomic.Int64
+	// These are a clock.Instant: of the last stored append, the end of the last idle period and of the last stall.
+	storedAt, busySince, resumedAt atomic.Int64
 	// excusedUntil is leaderDrainFactor times as far ahead as the residence that stalls explain.
 	excusedUntil atomic.Int64
 
-	// throughput is in bytes a second.
-	throughput, departedBytes, maxSampleBytes atomic.Int64
+	// throughput is in bytes a second. maxFactor is the interval's highest T/R, in units of 1/fixedPointScale.
+	throughput, departedBytes, maxFactor atomic.Int64
+	usage                                usageHistogram
 	// The goroutine that sets intervalEnd to clock.Never owns the fields below it.
 	intervalEnd atomic.Int64
+	// The credit limits nothing from limitedUntil.
+	limitedUntil clock.Instant
 	// bestSample holds the samples, negated.
 	bestSample clock.RecentMinimum
 	trial      throughputTrial
@@ -38,8 +41,9 @@ type Grantor struct {
 // throughputTrial measures whether a lower credit costs throughput, in periods of at least one residence.
 type throughputTrial struct {
 	periodStart clock.Instant
-	// bestThroughput is in bytes a second. slowPeriodCount counts the last periods that missed it.
-	bestThroughput  float64
+	// recentThroughput is the higher of the last two periods, and bestThroughput that of the congestion.
+	recentThroughput, bestThroughput float64
+	// slowPeriodCount counts the last periods that missed bestThroughput.
 	slowPeriodCount int
 }
 
@@ -87,17 +91,15 @@ func (g *Grantor) ObserveDeparture(now clock.Instant, departure Departure) {
 	g.latency.Add((int64(latency) - g.latency.Load()) / latencySmoothing)
 	g.observeSilence(now, min(now.Sub(clock.Instant(g.storedAt.Swap(int64(now)))), latency))
 
-	target, hasBacklog := g.getTargetResidence(now), backlogBytes >= minBacklogBytes
-	if hasBacklog && departure.Residence > target {
-		g.lateAt.Store(int64(now))
-	}
+	target := g.getTargetResidence(now)
 	// The first appends of a burst are timely, however long it is. They must not raise the credit again.
 	fittingBytes := float64(g.throughput.Load()) * target.Seconds()
 	factor := min(float64(target)/float64(departure.Residence+1), max(fittingBytes/float64(backlogBytes), 1))
 	factor = min(max(factor, minBacklogBytes/float64(backlogBytes)), maxCreditGrowth)
-	raiseTo(&g.maxSampleBytes, int64(factor*float64(departure.ClientBytes)))
+	raiseTo(&g.maxFactor, int64(factor*fixedPointScale))
+	g.usage.addDeparture(&departure)
 	if end := g.intervalEnd.Load(); int64(now) >= end && g.intervalEnd.CompareAndSwap(end, int64(clock.Never)) {
-		g.finishInterval(now, departure.Residence, target, hasBacklog)
+		g.finishInterval(now, departure.Residence, target, backlogBytes)
 		g.intervalEnd.Store(int64(now.Add(creditInterval)))
 	}
 }
@@ -126,22 +128,31 @@ func (g *Grantor) getTargetResidence(now clock.Instant) time.Duration {
 	return max(time.Duration(commit)*3/2, g.getExcusedResidence(now)) + targetDelay
 }
 
-func (g *Grantor) finishInterval(now clock.Instant, residence, target time.Duration, hasBacklog bool) {
+func (g *Grantor) finishInterval(now clock.Instant, residence, target time.Duration, backlogBytes int64) {
+	factor := float64(g.maxFactor.Swap(0)) / fixedPointScale
+	// As in CoDel, only a standing queue starts a limit: no append of the interval was timely.
+	if factor < 1 || factor < heldFactor && now < g.limitedUntil {
+		g.limitedUntil = now.Add(creditHoldDuration + target/2)
+	}
 	// A client above a new credit sends nothing for a while, so part of the queue has only the samples of smaller ones.
-	bestBytes := -int64(g.bestSample.ObserveSample(now, -time.Duration(g.maxSampleBytes.Swap(0)), max(residence/2, 2*creditInterval)))
+	sampleBytes := g.usage.takeCredit(factor)
+	bestBytes := -int64(g.bestSample.ObserveSample(now, -time.Duration(sampleBytes), max(residence/3, 2*creditInterval)))
 	limitBytes := min(max(bestBytes, 1), maxCreditBytes)
-	if lateAt := g.lateAt.Load(); lateAt == 0 || now.Sub(clock.Instant(lateAt)) >= creditHoldDuration+target/2 {
+	if now >= g.limitedUntil {
 		limitBytes = 0
 	}
 	isCongested := limitBytes > 0 && residence > target/2
 	g.limitBytes.Store(limitBytes)
 	g.isCongested.Store(isCongested)
-	if !hasBacklog && now.Sub(clock.Instant(g.resumedAt.Load())) >= minStallDuration {
+	// A stall explains only a backlog that is not much longer than itself.
+	isTooLong := float64(backlogBytes) > 2*g.trial.recentThroughput*g.getExcusedResidence(now).Seconds()
+	if (backlogBytes < minBacklogBytes || isTooLong) && now.Sub(clock.Instant(g.resumedAt.Load())) >= minStallDuration {
 		g.excusedUntil.Store(0)
 	}
 	if period := now.Sub(g.trial.periodStart); period >= max(residence, 2*targetDelay) {
-		g.throughput.Store(int64(float64(g.departedBytes.Swap(0)) / period.Seconds()))
-		g.adjustBaseCommitDuration(float64(g.throughput.Load()), isCongested)
+		throughput := float64(g.departedBytes.Swap(0)) / period.Seconds()
+		g.trial.recentThroughput = max(throughput, float64(g.throughput.Swap(int64(throughput))))
+		g.adjustBaseCommitDuration(throughput, isCongested)
 		g.trial.periodStart = now
 	}
 }
