@@ -52,7 +52,7 @@ func TestNormalProducersWaitUnder250MillisecondsWhereverTheQueueForms(t *testing
 					model.applyLoad(modelStep, capacityPerStep/3, capacityPerStep)
 				}
 			}
-			applyFloods(1500 * time.Millisecond)
+			applyFloods(2 * time.Second)
 			onsetWait := model.maxOtherWait
 			model.maxOtherWait, model.answeredCount = 0, 0
 			applyFloods(2 * time.Second)
@@ -83,13 +83,13 @@ func TestLateAndNoisyVotersAreNoOverload(t *testing.T) {
 	}
 }
 
-func TestLateDeferredAppendsLowerNoCredit(t *testing.T) {
+func TestLateRefusalsBesideTimelyAppendsLowerNoCredit(t *testing.T) {
 	var grantor Grantor
 	grantor.ObserveArrival(0, 8*minBacklogBytes)
 	for now := clock.Instant(0); now.Sub(0) < time.Second; now = now.Add(time.Millisecond) {
 		grantor.ObserveArrival(now, 2*modelAppendBytes)
-		grantor.ObserveDeparture(now, Departure{ByteCount: modelAppendBytes, Residence: time.Second})
 		grantor.ObserveDeparture(now, Departure{ByteCount: modelAppendBytes, Residence: time.Millisecond, IsNewlyStored: true})
+		grantor.ObserveDeparture(now, Departure{ByteCount: modelAppendBytes, Residence: time.Second})
 		if grantor.GetCredit(now).ByteCount < maxCreditBytes {
 			t.Fatalf("the credit is %+v at %s", grantor.GetCredit(now), now.Sub(0))
 		}

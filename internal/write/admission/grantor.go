@@ -26,35 +26,32 @@ type Grantor struct {
 	// excusedUntil is leaderDrainFactor times as far ahead as the residence that stalls explain.
 	excusedUntil atomic.Int64
 
-	// throughput is in bytes a second. maxFactor is the interval's highest T/R, in units of 1/fixedPointScale.
-	throughput, departedBytes, maxFactor atomic.Int64
-	usage                                usageHistogram
+	// These describe the current interval. maxEarliness is clock.Never minus its lowest residence.
+	// A service rate is an append's backlog at its arrival divided by its residence, in bytes a second.
+	departedBytes, maxEarliness, maxServiceRate atomic.Int64
+	usage                                       usageHistogram
 	// The goroutine that sets intervalEnd to clock.Never owns the fields below it.
 	intervalEnd atomic.Int64
 	// The credit limits nothing from limitedUntil.
 	limitedUntil clock.Instant
-	// bestSample holds the samples, negated.
+	// bestSample holds the intervals' credits, negated.
 	bestSample clock.RecentMinimum
-	trial      throughputTrial
-}
-
-// throughputTrial measures whether a lower credit costs throughput, in periods of at least one residence.
-type throughputTrial struct {
-	periodStart clock.Instant
-	// recentThroughput is the higher of the last two periods, and bestThroughput that of the congestion.
-	recentThroughput, bestThroughput float64
-	// slowPeriodCount counts the last periods that missed bestThroughput.
-	slowPeriodCount int
+	// peakBacklogBytes decays with each interval, so that a gap in the arrivals raises no credit.
+	peakBacklogBytes float64
+	// Throughput is in bytes a second, over periods of at least one residence. recentThroughput is the higher of the last two.
+	periodStart                      clock.Instant
+	lastThroughput, recentThroughput float64
+	isServiceSlow                    bool
+	bestServiceRate                  int64
 }
 
 // Departure describes appends of one block that the leader has answered or deferred.
 type Departure struct {
-	// ClientBytes is the block's InFlightBytes.
-	ByteCount, ClientBytes int
+	// ClientBytes is the block's InFlightBytes, and BacklogBytes the result of its ObserveArrival.
+	ByteCount, ClientBytes, BacklogBytes int
 	// Transit lasts from the block's sending to its arrival, and Residence from then on.
 	Transit, Residence time.Duration
-	// Only stored appends measure the queue, because the others can overtake it.
-	IsNewlyStored bool
+	IsNewlyStored      bool
 }
 
 // ObserveCommitDuration records the longest time from proposal to commit among the batches that have just committed.
@@ -62,10 +59,7 @@ type Departure struct {
 func (g *Grantor) ObserveCommitDuration(duration time.Duration) {
 	previous := time.Duration(g.commitDuration.Swap(int64(duration)))
 	g.previousCommitDuration.Store(int64(previous))
-	if g.isCongested.Load() {
-		previous *= 2 // The credit itself allows more than the base.
-	}
-	if isStep(previous, duration) || g.backlogBytes.Load() < minBacklogBytes || int64(duration) < g.baseCommitDuration.Load() {
+	if isStep(previous, duration) && !g.isCongested.Load() || g.backlogBytes.Load() < minBacklogBytes || int64(duration) < g.baseCommitDuration.Load() {
 		g.baseCommitDuration.Store(int64(duration))
 	}
 }
@@ -74,32 +68,29 @@ func isStep(previous, current time.Duration) bool {
 	return current >= 2*previous && current-previous >= 2*targetDelay
 }
 
-// ObserveArrival records a block that costs byteCount.
-func (g *Grantor) ObserveArrival(now clock.Instant, byteCount int) {
-	if g.backlogBytes.Add(int64(byteCount)) == int64(byteCount) {
+// ObserveArrival records a block that costs byteCount, and returns the backlog with it.
+func (g *Grantor) ObserveArrival(now clock.Instant, byteCount int) (backlogBytes int) {
+	if backlogBytes = int(g.backlogBytes.Add(int64(byteCount))); backlogBytes == byteCount {
 		g.busySince.Store(int64(now))
 	}
+	return backlogBytes
 }
 
 // ObserveDeparture must cover each byte of ObserveArrival once.
 func (g *Grantor) ObserveDeparture(now clock.Instant, departure Departure) {
 	backlogBytes := g.backlogBytes.Add(-int64(departure.ByteCount)) + int64(departure.ByteCount)
-	if g.departedBytes.Add(int64(departure.ByteCount)); !departure.IsNewlyStored {
-		return
+	g.departedBytes.Add(int64(departure.ByteCount))
+	if latency := departure.Transit + departure.Residence; departure.IsNewlyStored {
+		g.latency.Add((int64(latency) - g.latency.Load()) / latencySmoothing)
+		g.observeSilence(now, min(now.Sub(clock.Instant(g.storedAt.Swap(int64(now)))), latency))
+	} else if departure.Residence < g.getTargetResidence(now) {
+		return // It may have overtaken the queue.
 	}
-	latency := departure.Transit + departure.Residence
-	g.latency.Add((int64(latency) - g.latency.Load()) / latencySmoothing)
-	g.observeSilence(now, min(now.Sub(clock.Instant(g.storedAt.Swap(int64(now)))), latency))
-
-	target := g.getTargetResidence(now)
-	// The first appends of a burst are timely, however long it is. They must not raise the credit again.
-	fittingBytes := float64(g.throughput.Load()) * target.Seconds()
-	factor := min(float64(target)/float64(departure.Residence+1), max(fittingBytes/float64(backlogBytes), 1))
-	factor = min(max(factor, minBacklogBytes/float64(backlogBytes)), maxCreditGrowth)
-	raiseTo(&g.maxFactor, int64(factor*fixedPointScale))
+	raiseTo(&g.maxEarliness, int64(clock.Never)-int64(departure.Residence))
+	raiseTo(&g.maxServiceRate, int64(float64(departure.BacklogBytes)/max(departure.Residence, time.Millisecond).Seconds()))
 	g.usage.addDeparture(&departure)
 	if end := g.intervalEnd.Load(); int64(now) >= end && g.intervalEnd.CompareAndSwap(end, int64(clock.Never)) {
-		g.finishInterval(now, departure.Residence, target, backlogBytes)
+		g.finishInterval(now, min(time.Duration(int64(clock.Never)-g.maxEarliness.Swap(0)), departure.Residence), float64(backlogBytes))
 		g.intervalEnd.Store(int64(now.Add(creditInterval)))
 	}
 }
@@ -128,52 +119,63 @@ func (g *Grantor) getTargetResidence(now clock.Instant) time.Duration {
 	return max(time.Duration(commit)*3/2, g.getExcusedResidence(now)) + targetDelay
 }
 
-func (g *Grantor) finishInterval(now clock.Instant, residence, target time.Duration, backlogBytes int64) {
-	factor := float64(g.maxFactor.Swap(0)) / fixedPointScale
-	// As in CoDel, only a standing queue starts a limit: no append of the interval was timely.
+// finishInterval takes the interval's lowest residence. As in CoDel, only a standing queue starts a limit.
+func (g *Grantor) finishInterval(now clock.Instant, residence time.Duration, backlogBytes float64) {
+	target := g.getTargetResidence(now)
+	g.peakBacklogBytes = max(backlogBytes, g.peakBacklogBytes*peakDecay, 1)
+	// The first appends of a burst are timely, however long it is. They must not raise the credit again.
+	factor := min(float64(target)/float64(max(residence, 1)), max(g.recentThroughput*target.Seconds()/g.peakBacklogBytes, 1))
+	factor = min(max(factor, minBacklogBytes/g.peakBacklogBytes), maxCreditGrowth)
 	if factor < 1 || factor < heldFactor && now < g.limitedUntil {
 		g.limitedUntil = now.Add(creditHoldDuration + target/2)
 	}
-	// A client above a new credit sends nothing for a while, so part of the queue has only the samples of smaller ones.
-	sampleBytes := g.usage.takeCredit(factor)
-	bestBytes := -int64(g.bestSample.ObserveSample(now, -time.Duration(sampleBytes), max(residence/3, 2*creditInterval)))
+	// A client above a new credit sends nothing for a while, so part of the queue has only the appends of smaller ones.
+	bestBytes := -int64(g.bestSample.ObserveSample(now, -time.Duration(g.usage.takeCredit(factor)), max(residence/2, 2*creditInterval)))
 	limitBytes := min(max(bestBytes, 1), maxCreditBytes)
 	if now >= g.limitedUntil {
 		limitBytes = 0
 	}
-	isCongested := limitBytes > 0 && residence > target/2
+	isCongested := limitBytes > 0 && factor < heldFactor
 	g.limitBytes.Store(limitBytes)
 	g.isCongested.Store(isCongested)
+
 	// A stall explains only a backlog that is not much longer than itself.
-	isTooLong := float64(backlogBytes) > 2*g.trial.recentThroughput*g.getExcusedResidence(now).Seconds()
+	isTooLong := backlogBytes > 2*g.recentThroughput*g.getExcusedResidence(now).Seconds()
 	if (backlogBytes < minBacklogBytes || isTooLong) && now.Sub(clock.Instant(g.resumedAt.Load())) >= minStallDuration {
 		g.excusedUntil.Store(0)
 	}
-	if period := now.Sub(g.trial.periodStart); period >= max(residence, 2*targetDelay) {
+	if period := now.Sub(g.periodStart); clock.Instant(g.resumedAt.Load()) > g.periodStart {
+		g.periodStart = now // A stall is no part of a throughput.
+		g.departedBytes.Store(0)
+	} else if period >= max(residence, 2*targetDelay) {
 		throughput := float64(g.departedBytes.Swap(0)) / period.Seconds()
-		g.trial.recentThroughput = max(throughput, float64(g.throughput.Swap(int64(throughput))))
-		g.adjustBaseCommitDuration(throughput, isCongested)
-		g.trial.periodStart = now
+		g.periodStart, g.lastThroughput, g.recentThroughput = now, throughput, max(throughput, g.lastThroughput)
+		g.adjustBaseCommitDuration(g.maxServiceRate.Swap(0), isCongested)
 	}
 }
 
-// adjustBaseCommitDuration corrects it by trial during congestion. It falls while commits take longer, for as long as that costs no throughput.
-func (g *Grantor) adjustBaseCommitDuration(throughput float64, isCongested bool) {
-	trial := &g.trial
-	trial.bestThroughput = max(trial.bestThroughput, throughput)
+// adjustBaseCommitDuration corrects it during congestion. A queue is served at a steady rate, however long it is. Slow commits are not.
+func (g *Grantor) adjustBaseCommitDuration(serviceRate int64, isCongested bool) {
+	base, commit := g.baseCommitDuration.Load(), g.commitDuration.Load()
+	wasSlow := g.isServiceSlow
+	g.isServiceSlow = (isCongested || wasSlow) && float64(serviceRate) < keptRateShare*float64(g.bestServiceRate)
 	switch {
+	case g.isServiceSlow:
+		g.baseCommitDuration.Store(commit)
+		// One slow period may be a pause.
+		if wasSlow && time.Duration(commit) > minBaseCommitDuration {
+			g.limitedUntil = 0
+		}
+		if wasSlow {
+			g.bestServiceRate, g.isServiceSlow = serviceRate, false
+		}
 	case !isCongested:
-		trial.bestThroughput, trial.slowPeriodCount = throughput, 0
-	case throughput >= keptThroughputShare*trial.bestThroughput:
-		trial.slowPeriodCount = 0
-		if base := g.baseCommitDuration.Load(); g.commitDuration.Load() > base*5/4 {
+		g.bestServiceRate = serviceRate
+	default:
+		g.bestServiceRate += max(serviceRate-g.bestServiceRate, 0) / 4
+		if commit > base*5/4 {
 			g.baseCommitDuration.Store(base * 3 / 4)
 		}
-	case trial.slowPeriodCount == 0:
-		trial.slowPeriodCount++
-	default:
-		trial.bestThroughput, trial.slowPeriodCount = throughput, 0
-		g.baseCommitDuration.Store(g.commitDuration.Load())
 	}
 }
 

@@ -25,7 +25,8 @@ type modelAppend struct {
 	entry                          Entry[*modelAppend]
 	member                         *modelMember
 	submittedAt, sentAt, arrivedAt clock.Instant
-	inFlightBytes, usedCredit      int
+	usedCredit, backlogBytes       int
+	flight                         Flight
 	sender                         SenderID
 	// retry, unless nil, is called after a refusal.
 	retry func()
@@ -61,7 +62,7 @@ func (m *leaderModel) applyLoad(duration time.Duration, submittedPerStep, answer
 			continue
 		}
 		for count := 0; count < cmp.Or(m.readPerStep, 1000) && len(m.unread) > 0 && m.now.Sub(m.unread[0].sentAt) >= m.roundTrip; count++ {
-			m.grantor.ObserveArrival(m.now, modelAppendBytes)
+			m.unread[0].backlogBytes = m.grantor.ObserveArrival(m.now, modelAppendBytes)
 			m.unread[0].arrivedAt = m.now
 			m.queue, m.unread = append(m.queue, m.unread[0]), m.unread[1:]
 		}
@@ -97,9 +98,8 @@ func (m *leaderModel) dispatchAppends(member *modelMember) {
 		if member.sentCount++; decided.sender == floodSender {
 			m.floodSentCount++
 		}
-		queue.Window.InFlightBytes += modelAppendBytes
 		decided.usedCredit = queue.GetUsedCredit(&decided.entry)
-		decided.sentAt, decided.inFlightBytes, m.unread = m.now, queue.Window.InFlightBytes, append(m.unread, decided)
+		decided.sentAt, decided.flight, m.unread = m.now, queue.Window.AddBytes(m.now, modelAppendBytes), append(m.unread, decided)
 	}
 }
 
@@ -111,11 +111,12 @@ func (m *leaderModel) answerAppend(answered *modelAppend) {
 		m.grantor.ObserveCommitDuration(m.commitLatency)
 	}
 	m.grantor.ObserveDeparture(m.now, Departure{
-		ByteCount: modelAppendBytes, ClientBytes: answered.usedCredit, Transit: transit, Residence: residence, IsNewlyStored: true,
+		ByteCount: modelAppendBytes, ClientBytes: answered.usedCredit, BacklogBytes: answered.backlogBytes,
+		Transit: transit, Residence: residence, IsNewlyStored: true,
 	})
-	queue.Window.InFlightBytes -= modelAppendBytes
+	queue.Window.ReleaseBytes(modelAppendBytes)
 	queue.Window.SetCredit(m.grantor.GetCredit(m.now))
-	queue.Window.ObserveDelivery(m.now, Delivery{SentAt: answered.sentAt, InFlightBytes: answered.inFlightBytes, Transit: transit})
+	queue.Window.ObserveDelivery(m.now, answered.flight, transit)
 	queue.ObserveReply(m.now)
 	queue.Remove(&answered.entry)
 	m.dispatchAppends(answered.member)

@@ -13,7 +13,7 @@ type testAppend struct {
 	entry  Entry[*testAppend]
 	sender SenderID
 	number int
-	Delivery
+	flight Flight
 }
 
 // testMember is a Queue whose appends the test answers. All of their latency is transit.
@@ -27,8 +27,7 @@ type testMember struct {
 func (m *testMember) dispatchAppends() {
 	for m.HasNext() {
 		if decided, decision := m.TakeNext(m.now); decision == Send {
-			m.Window.InFlightBytes += decided.entry.byteCount
-			decided.SentAt, decided.InFlightBytes, m.sent = m.now, m.Window.InFlightBytes, append(m.sent, decided)
+			decided.flight, m.sent = m.Window.AddBytes(m.now, decided.entry.byteCount), append(m.sent, decided)
 		} else {
 			m.Remove(&decided.entry)
 			m.refused = append(m.refused, decided)
@@ -50,9 +49,9 @@ func (m *testMember) addAppends(sender SenderID, count, byteCount int) (added *t
 func (m *testMember) answerAppend(sentIndex int) {
 	answered := m.sent[sentIndex]
 	copy(m.sent[1:], m.sent[:sentIndex])
-	m.sent, answered.Transit = m.sent[1:], m.now.Sub(answered.SentAt)
-	m.Window.InFlightBytes -= answered.entry.byteCount
-	m.Window.ObserveDelivery(m.now, answered.Delivery)
+	m.sent = m.sent[1:]
+	m.Window.ReleaseBytes(answered.entry.byteCount)
+	m.Window.ObserveDelivery(m.now, answered.flight, m.now.Sub(answered.flight.SentAt))
 	m.ObserveReply(m.now)
 	m.Remove(&answered.entry)
 	m.dispatchAppends()
@@ -98,7 +97,7 @@ func TestOverloadedConnectionKeepsItsQueueShort(t *testing.T) {
 func TestParkedAppendsBlockNeitherOthersNorTheirPredecessor(t *testing.T) {
 	member := new(testMember)
 	deferred := member.addAppends(1, 1, 2*defaultSenderWindowBytes)
-	member.Window.InFlightBytes = 0
+	member.Window.inFlightBytes = 0
 	predecessor := member.addAppends(1, 1, 1)
 	if !predecessor.entry.IsQueued() || member.addAppends(2, 1, 1).entry.IsQueued() {
 		t.Fatal("expected only the sender with a full window to wait")
@@ -111,11 +110,11 @@ func TestParkedAppendsBlockNeitherOthersNorTheirPredecessor(t *testing.T) {
 
 func TestSendersOfLargeAndSmallAppendsGetEqualBytes(t *testing.T) {
 	member := new(testMember)
-	member.Window.InFlightBytes = maxCreditBytes
+	member.Window.inFlightBytes = maxCreditBytes
 	member.addAppends(1, 10, 100*modelAppendBytes)
 	member.addAppends(2, 1000, modelAppendBytes)
 	var sentBytes [3]int
-	for member.Window.InFlightBytes = 0; member.HasNext(); {
+	for member.Window.inFlightBytes = 0; member.HasNext(); {
 		sent, _ := member.TakeNext(0)
 		if sentBytes[sent.sender] += sent.entry.byteCount; max(sentBytes[1]-sentBytes[2], sentBytes[2]-sentBytes[1]) > 100*modelAppendBytes {
 			t.Fatalf("the senders have sent %v bytes", sentBytes[1:])

@@ -51,7 +51,7 @@ func (f *Forwarder[Token]) FormBlocks(now clock.Instant) {
 // addTransmission adds a copy of a to current, or to a new block if it does not fit there, and returns that block.
 func (f *Forwarder[Token]) addTransmission(now clock.Instant, current *sentBlock[Token], a *attempt[Token], isRelayed bool) *sentBlock[Token] {
 	cost, window := a.getSize(), &f.queue.Window
-	if current == nil || current.isRelayed != isRelayed || current.byteCount+cost > block.MaxBytes {
+	if current == nil || current.isRelayed != isRelayed || current.byteCount+cost > f.getMaxBlockBytes(a) {
 		current = f.startBlock(now, isRelayed)
 	}
 	a.copyCount++
@@ -65,18 +65,25 @@ func (f *Forwarder[Token]) addTransmission(now clock.Instant, current *sentBlock
 	usedCredit := f.peers.maxInFlightBytes
 	if !a.isForPeer {
 		sent.windowBytes, usedCredit = int32(cost), f.queue.GetUsedCredit(&a.queueEntry)
-		window.InFlightBytes += cost
+		current.flight = window.AddBytes(now, cost)
 	}
 	if isRelayed {
 		sent.fingerprint = f.authenticator.ComputeFingerprint(&a.entry)
 	}
 	f.sent.addTransmission(current, sent)
-	current.byteCount, current.inFlightBytes, current.deadline = current.byteCount+cost, window.InFlightBytes, max(current.deadline, a.deadline)
+	current.byteCount, current.deadline = current.byteCount+cost, max(current.deadline, a.deadline)
 
 	entries, formed := append(f.effects.entries, a.entry), &f.effects.Blocks[len(f.effects.Blocks)-1].Block
 	f.effects.entries, formed.Entries = entries, entries[len(entries)-len(current.transmissions):]
 	formed.InFlightBytes = max(formed.InFlightBytes, usedCredit)
 	return current
+}
+
+func (f *Forwarder[Token]) getMaxBlockBytes(a *attempt[Token]) int {
+	if a.isForPeer {
+		return block.MaxBytes
+	}
+	return f.queue.Window.GetMaxBlockBytes()
 }
 
 func (f *Forwarder[Token]) startBlock(now clock.Instant, isRelayed bool) *sentBlock[Token] {
@@ -107,9 +114,9 @@ func (f *Forwarder[Token]) ReceiveBlockReply(now clock.Instant, voter string, re
 	f.recordContact(now, voter)
 }
 
-// applyReply returns the latency of the reply's first append, unless that had an earlier answer.
+// applyReply returns the latency of the reply's first append. isFirstAnswer is false after its deferral, or a bypass of the relay.
 func (f *Forwarder[Token]) applyReply(now clock.Instant, reply *block.Reply, isFromRelay bool) (latency time.Duration, isFirstAnswer bool) {
-	var delivery admission.Delivery
+	var flight admission.Flight
 	for i := range reply.Runs {
 		run := &reply.Runs[i]
 		parts := f.sent.findParts(run, isFromRelay)
@@ -123,22 +130,21 @@ func (f *Forwarder[Token]) applyReply(now clock.Instant, reply *block.Reply, isF
 			continue
 		}
 		if first := &parts[0].transmissions[0]; i == 0 && !first.isAnswered {
-			latency, isFirstAnswer = now.Sub(parts[0].block.sentAt), !first.isDeferred
-			delivery.Transit = max(latency-reply.Residence, 0)
-			f.peers.transit = delivery.Transit
+			latency, isFirstAnswer = now.Sub(parts[0].block.sentAt), !first.isDeferred && (!isFromRelay || first.windowBytes > 0)
+			f.peers.transit = max(latency-reply.Residence, 0)
 		}
 		if last := parts[len(parts)-1]; last.transmissions[0].windowBytes > 0 {
-			delivery.SentAt, delivery.InFlightBytes = last.block.sentAt, last.block.inFlightBytes
+			flight = last.block.flight
 		}
 		f.applyRun(now, run, parts)
 	}
 	if isFirstAnswer && reply.Runs[0].Outcome == block.Stored {
 		f.observeLatency(latency)
 	}
-	if delivery.InFlightBytes > 0 {
+	if flight.ByteCount > 0 {
 		f.queue.ObserveReply(now)
 		if latency > 0 {
-			f.queue.Window.ObserveDelivery(now, delivery)
+			f.queue.Window.ObserveDelivery(now, flight, f.peers.transit)
 		}
 		// A relay that has just lost its leader has no credit to state.
 		if isFromRelay && reply.Credit.ByteCount > 0 {
@@ -174,7 +180,7 @@ func (f *Forwarder[Token]) applyRun(now clock.Instant, run *block.Run, parts []r
 }
 
 func (f *Forwarder[Token]) releaseTransmission(sent *transmission[Token]) {
-	f.queue.Window.InFlightBytes -= int(sent.windowBytes)
+	f.queue.Window.ReleaseBytes(int(sent.windowBytes))
 	sent.windowBytes = 0
 }
 

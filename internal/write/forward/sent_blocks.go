@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/memory/capacity"
+	"github.com/quorlog/quorlog/internal/write/admission"
 	"github.com/quorlog/quorlog/internal/write/block"
 )
 
@@ -16,7 +17,7 @@ type transmission[Token any] struct {
 	fingerprint block.Fingerprint
 	// number counts the attempt's copies from 1.
 	number uint32
-	// windowBytes is its part of admission.Window.InFlightBytes.
+	// windowBytes is its part of the admission.Window.
 	eventCount, windowBytes int32
 	isDeferred, isAnswered  bool
 }
@@ -27,9 +28,10 @@ type sentBlock[Token any] struct {
 	transmissions []transmission[Token]
 	// deadline is the latest of its appends.
 	sentAt, deadline clock.Instant
-	// inFlightBytes is that of the window after its last append.
-	byteCount, inFlightBytes, unansweredCount int
-	isRelayed                                 bool
+	// flight is that of the last of the member's own appends.
+	flight                     admission.Flight
+	byteCount, unansweredCount int
+	isRelayed                  bool
 }
 
 // runPart is the transmissions of one block that a run answers.

@@ -74,10 +74,10 @@ func TestRefusalStatesHalfOfItsWait(t *testing.T) {
 		h.submitAppends(strconv.Itoa(index))
 	}
 	for index := 0; len(h.sends) > 0; index++ {
-		h.advanceTime(150 * time.Millisecond)
+		h.advanceTime(100 * time.Millisecond)
 		h.answerCopy(h.requireSends("a", strconv.Itoa(index))[0], "")
 	}
-	if h.requireResult("19", problem.Overloaded); h.results["19"].Problem.RetryDelay != 300*time.Millisecond {
-		t.Errorf("the retry delay is %s after a wait of 600ms, expected 300ms", h.results["19"].Problem.RetryDelay)
+	if h.requireResult("19", problem.Overloaded); h.results["19"].Problem.RetryDelay != 400*time.Millisecond {
+		t.Errorf("the retry delay is %s after a wait of 900ms, expected 400ms", h.results["19"].Problem.RetryDelay)
 	}
 }

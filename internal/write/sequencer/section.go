@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"time"
-
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -20,11 +18,15 @@ type BlockReader struct {
 // ReadBlock returns one Request for each entry, without ContentDigest and AbsentBefore. It retains no Entry.
 func (r *BlockReader) ReadBlock(now clock.Instant, received *block.Block, sender block.Sender) []Request {
 	requests, totalCost := make([]Request, len(received.Entries)), 0
+	for i := range received.Entries {
+		totalCost += block.GetCost(&received.Entries[i].Append)
+	}
+	arrival := admission.Departure{ClientBytes: received.InFlightBytes, BacklogBytes: r.Grantor.ObserveArrival(now, totalCost), Transit: received.GetTransitTime(now)}
 	var current *section
 	for i := range received.Entries {
 		entry, request, id := &received.Entries[i], &requests[i], received.FirstID+block.ID(i)
 		if i == 0 || !received.Entries[i-1].Origin.Precedes(entry.Origin) {
-			current = &section{sender: sender, grantor: &r.Grantor, arrivedAt: now, transitTime: received.GetTransitTime(now), clientBytes: received.InFlightBytes}
+			current = &section{sender: sender, grantor: &r.Grantor, arrivedAt: now, arrival: arrival}
 			if entry.Origin.Gateway != "" {
 				current.authenticator, current.originDistance = r.FindAuthenticator(entry.Origin.Gateway), entry.Origin.ID-id
 			}
@@ -34,19 +36,17 @@ func (r *BlockReader) ReadBlock(now clock.Instant, received *block.Block, sender
 		if current.authenticator != nil {
 			request.Fingerprint = current.authenticator.ComputeFingerprint(entry)
 		}
-		totalCost += request.Cost
 	}
-	r.Grantor.ObserveArrival(now, totalCost)
 	return requests
 }
 
 // section is the Receiver of a block's consecutive appends with one origin. It is immutable.
 type section struct {
-	sender      block.Sender
-	grantor     *admission.Grantor
-	arrivedAt   clock.Instant
-	transitTime time.Duration
-	clientBytes int
+	sender    block.Sender
+	grantor   *admission.Grantor
+	arrivedAt clock.Instant
+	// arrival has the fields of a departure that are known at the arrival.
+	arrival admission.Departure
 	// authenticator is nil unless the appends took a relay. originDistance then converts their IDs to the gateway's.
 	authenticator  *block.Authenticator
 	originDistance block.ID
@@ -75,9 +75,9 @@ func (s *section) ReceiveReplies(now clock.Instant, replies Replies, buffers *De
 	}
 	// The delay of an append that was deferred says nothing about the queue.
 	if cost > 0 {
-		s.grantor.ObserveDeparture(now, admission.Departure{
-			ByteCount: cost, ClientBytes: s.clientBytes, Transit: s.transitTime, Residence: reply.Residence, IsNewlyStored: hasStored,
-		})
+		departure := s.arrival
+		departure.ByteCount, departure.Residence, departure.IsNewlyStored = cost, reply.Residence, hasStored
+		s.grantor.ObserveDeparture(now, departure)
 	}
 	reply.Credit = s.grantor.GetCredit(now)
 	s.sender.QueueReply(reply)
