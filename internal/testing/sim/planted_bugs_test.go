@@ -99,7 +99,7 @@ var plantedBugs = []plantedBug{
 	{"state-deletion-is-forgotten", "state/logstate/machine.go",
 		"m.deletionIndexes[hashKey(entry.Key)] = entry.Version", ""},
 	{"refusal-ignores-unanswered-copies", "write/forward/attempt.go",
-		" || len(a.earlierUnanswered) > 0", ""},
+		"a.unansweredCount > 0 || ", "a.unansweredCount > 0 && a.copyCount == 1 || "},
 	{"checkpoint-discards-acknowledged-batches", "consensus/voterstore/checkpoint_install.go",
 		"s.recordBase(checkpoint.Base, hasBase)", "s.recordBase(checkpoint.Base, hasBase && false)"},
 	{"checkpoint-keeps-a-conflicting-log", "consensus/voterstore/checkpoint_install.go",

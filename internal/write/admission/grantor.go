@@ -113,10 +113,10 @@ func (g *Grantor) getExcusedResidence(now clock.Instant) time.Duration {
 	return max(clock.Instant(g.excusedUntil.Load()).Sub(now), 0) / leaderDrainFactor
 }
 
-// getTargetResidence allows for the append's own commit, and half of the one in progress.
+// getTargetResidence allows for two commits: the one in progress, and the append's own.
 func (g *Grantor) getTargetResidence(now clock.Instant) time.Duration {
 	commit := min(g.commitDuration.Load(), max(g.baseCommitDuration.Load(), int64(minBaseCommitDuration)))
-	return max(time.Duration(commit)*3/2, g.getExcusedResidence(now)) + targetDelay
+	return max(2*time.Duration(commit), g.getExcusedResidence(now)) + targetDelay
 }
 
 // finishInterval takes the interval's lowest residence. As in CoDel, only a standing queue starts a limit.
@@ -140,7 +140,7 @@ func (g *Grantor) finishInterval(now clock.Instant, residence time.Duration, bac
 	g.isCongested.Store(isCongested)
 
 	// A stall explains only a backlog that is not much longer than itself.
-	isTooLong := backlogBytes > 2*g.recentThroughput*g.getExcusedResidence(now).Seconds()
+	isTooLong := g.recentThroughput > 0 && backlogBytes > 2*g.recentThroughput*g.getExcusedResidence(now).Seconds()
 	if (backlogBytes < minBacklogBytes || isTooLong) && now.Sub(clock.Instant(g.resumedAt.Load())) >= minStallDuration {
 		g.excusedUntil.Store(0)
 	}
@@ -173,7 +173,7 @@ func (g *Grantor) adjustBaseCommitDuration(serviceRate int64, isCongested bool) 
 		g.bestServiceRate = serviceRate
 	default:
 		g.bestServiceRate += max(serviceRate-g.bestServiceRate, 0) / 4
-		if commit > base*5/4 {
+		if commit > base*3/2 && base > int64(maxTrustedCommitDuration) {
 			g.baseCommitDuration.Store(base * 3 / 4)
 		}
 	}

@@ -178,11 +178,11 @@ func TestRisingDelayOfAShortQueueIsNoOverload(t *testing.T) {
 	}
 }
 
-// The windows must not lower the rate at which the leader answers, and no append waits much longer than the pause.
+// The windows must not lower the rate at which the leader answers. An append that a window has held back may wait for the whole backlog.
 func TestBacklogOfAPauseDrainsAtTheLeadersRate(t *testing.T) {
 	t.Parallel()
 	const pause, submittedPerStep = 900 * time.Millisecond, 70
-	for capacityPerStep, maxExcess := range map[int]time.Duration{140: 300 * time.Millisecond, 400: 100 * time.Millisecond} {
+	for capacityPerStep, maxExcess := range map[int]time.Duration{140: pause * submittedPerStep / 140, 400: 100 * time.Millisecond} {
 		model := &leaderModel{roundTrip: 5 * time.Millisecond, commitLatency: 10 * time.Millisecond}
 		model.applyLoad(time.Second, submittedPerStep, capacityPerStep)
 		model.isPaused = true

@@ -197,9 +197,12 @@ func (f *Forwarder[Token]) TakeEffects(taken *Effects[Token]) {
 // TrimQueues releases the capacity of a past backlog. The driver calls it about once a second.
 func (f *Forwarder[Token]) TrimQueues() {
 	f.pending.trimCapacity()
+	if !f.HasEffects() {
+		f.effects = Effects[Token]{}
+	}
 	f.queue.TrimCapacity()
 	f.sent.trimCapacity()
-	f.peers.unsent = capacity.Trim(f.peers.unsent)
+	f.peers.unsent, f.fingerprints = capacity.Trim(f.peers.unsent), nil
 }
 
 // GetLeadership returns the member's view. It names a leader only while a route to it exists.

@@ -106,12 +106,13 @@ func (w *deferredWork) addFlush(conn *transport.Conn) {
 }
 
 // sendBlocks leaves the compression of a gateway's blocks to its relay, which has more events to combine.
+// On the leader's host it would only move the work.
 func (w *deferredWork) sendBlocks(sender block.Sender) {
 	for i, conn := range w.blockConns {
 		if send := &w.effects.Blocks[i]; conn == nil {
 			w.localServer.SubmitLocalBlock(&send.Block, sender)
 		} else {
-			queueBlock(conn, &send.Block, send.Voter != "" && !send.Block.IsIndirect)
+			queueBlock(conn, &send.Block, send.Voter != "" && !send.Block.IsIndirect && !conn.IsLocal())
 			w.addFlush(conn)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/memory/capacity"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/write/block"
@@ -20,6 +21,7 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string, processNonce 
 			c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveBlockReply(now, voter, reply) })
 		} else if err == nil {
 			err = c.handleVoterFrame(conn, voter, processNonce, frame)
+			reply.Runs = capacity.Trim(reply.Runs[:0])
 		}
 		if err != nil {
 			return err
