@@ -14,7 +14,7 @@ Each fixed row has a script in the simulator's `attested_epoch_test.go`, and a p
 | loss-952 | A clone has no epoch. The original's voters know a commit that it lacks, but have entered a later term without writing in it, so the comparison of logs did not apply. | The most up-to-date of all logs is contradicted by any commit that it lacks. That is exact, by leader completeness. |
 | hang-953 | A second process at E's address reports to a cold start and is removed. After a power cut with two wipes, A and B have one witness each. Their status told the operator to empty them, although they had the last copies. | An empty directory is certainly a lost disk, so it counts as a witness. Denials by lost disks no longer mark a directory as a clone's. |
 
-Two remain open.
+Two remained open, until [the proof of origin](proof-of-origin.md).
 
 - **loss-954.** A clone that ran below feature level 4 can still replace the original's last batches, if no intact voter has recorded any commit since the copy. An election records one, and so does the rise to level 4,
   so this needs an idle cluster, a misplaced directory and a power cut before or early in a rolling upgrade. There is no proof that no fix exists: v0.3.0 compared incarnations here, at the price of hang-18.
@@ -77,4 +77,3 @@ The model has neither attested epochs nor empty witnesses. No new case runs thes
 | With that of loss-984, the final Raft code | 17,500 | 0 | 200 | 4 | 3 |
 
 Half of the seeds have an archive, approximately, and no seed ran twice. The goal of 100,000 seeds on the final code was not reached, and the last three columns are tolerated waits.
-`open_bugs_test.go` requires that loss-954 and hang-955 still occur.

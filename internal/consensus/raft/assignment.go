@@ -1,6 +1,8 @@
 package raft
 
 import (
+	"slices"
+
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -97,6 +99,10 @@ func (r *Replica) mergeAssignments() {
 			r.presenceAt = r.now
 		}
 	}
+}
+
+func (r *Replica) hasCommittedAssignment() bool {
+	return r.state.IsEstablished && slices.ContainsFunc(r.assignments[:], func(a Assignment) bool { return a.ClusterID == r.state.ClusterID })
 }
 
 // SlotState is what a voter knows about a slot.

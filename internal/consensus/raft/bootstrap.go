@@ -45,7 +45,7 @@ type bootstrap struct {
 
 func (r *Replica) startBootstrap() {
 	r.phase = PhaseBootstrapping
-	r.bootstrap.initialVoters[r.config.Self] = Incarnation{Number: 1, Nonce: r.nonce, Address: r.config.Address}
+	r.bootstrap.initialVoters[r.config.Self] = Incarnation{Number: initialNumber, Nonce: r.nonce, Address: r.config.Address}
 	r.bootstrap.isHeld = r.config.AwaitsCreation
 	r.updateProposal()
 	r.advanceBootstrap()

@@ -12,7 +12,7 @@ import (
 // Zero means that the directory has not run at wire.FeatureLevel4.
 type Epoch uint64
 
-// firstEpoch precedes the first cold start. Every voter knows it without a write, so a power cut cannot leave it with one witness.
+// firstEpoch precedes the first cold start. It has no witnesses of its own; see originStatement.
 const firstEpoch Epoch = 1
 
 // completeEpochBit is set in every nonce. It is clear in the epoch of an attested cold start, which only a majority has stored.
@@ -100,10 +100,10 @@ func decodeEpochList(decoder *wire.Decoder) (epochs []Epoch) {
 // hasEpoch is true from wire.FeatureLevel4 on.
 func (r *Replica) hasEpoch() bool { return r.state.Epochs.Current != 0 }
 
-// setEpoch takes an epoch that needs no witness. The caller persists the state.
+// setEpoch leaves it to the caller to persist the state.
 func (r *Replica) setEpoch(epoch Epoch) {
 	r.addKnownEpoch(epoch)
-	r.state.Epochs.Current, r.epochProof.isConfirmed = epoch, true
+	r.state.Epochs.Current = epoch
 }
 
 func (r *Replica) addKnownEpoch(epoch Epoch) {
@@ -153,14 +153,7 @@ func (r *Replica) updateEpochs(reports *[MaxVoters]report) {
 	if !r.hasEpoch() {
 		return
 	}
-	if r.hasTrustedPeers(reports) {
-		r.discardStoredEpochs()
-	}
-	var lists [][]Epoch
-	for _, reply := range reports {
-		lists = append(lists, reply.knownEpochs)
-	}
-	r.state.Epochs.merge(r.epochProof.statedEpochs[:], lists...)
+	r.mergeReportedEpochs(*reports)
 	hasStoredNonce := func(id VoterID) bool { return slices.Contains(reports[id].knownEpochs, Epoch(r.nonce)) }
 	switch {
 	case r.countPeers(hasStoredNonce) == len(r.peerIDs):
@@ -170,12 +163,28 @@ func (r *Replica) updateEpochs(reports *[MaxVoters]report) {
 	}
 }
 
-// discardStoredEpochs drops the known epochs that only this disk states; a trusted majority lists every true one. The directory
-// may have reported to a clone's cold start without recovering there, and would become a trusted witness of that clone.
-func (r *Replica) discardStoredEpochs() {
-	r.state.Epochs.Known = [maxKnownEpochCount]Epoch{}
-	r.addKnownEpoch(r.state.Epochs.Current)
-	for _, epoch := range r.epochProof.requesterEpochs {
-		r.addKnownEpoch(epoch)
+// mergeReportedEpochs keeps the epochs that cannot be a clone's: those that a trusted voter or a majority lists, or that are in use here.
+// An untrusted directory, this one included, may have reported to a clone's cold start without recovering there. Its list
+// would make every voter a witness of that clone.
+func (r *Replica) mergeReportedEpochs(reports [MaxVoters]report) {
+	epochs := &r.state.Epochs
+	reports[r.config.Self] = report{flags: r.getSenderFlags(), epoch: epochs.Current, knownEpochs: epochs.listKnown()}
+	isUnproven := func(epoch Epoch) bool {
+		listerCount := 0
+		for _, reply := range reports {
+			isListed := slices.Contains(reply.knownEpochs, epoch)
+			if isListed && reply.flags.Has(FlagTrusted) || reply.epoch.matches(epoch) {
+				return false
+			} else if isListed {
+				listerCount++
+			}
+		}
+		return listerCount < r.majority && !slices.Contains(r.epochProof.requesterEpochs[:], epoch)
 	}
+	var lists [][]Epoch
+	for _, reply := range reports {
+		lists = append(lists, slices.DeleteFunc(slices.Clone(reply.knownEpochs), isUnproven))
+	}
+	epochs.Known = [maxKnownEpochCount]Epoch{}
+	epochs.merge(r.epochProof.statedEpochs[:], lists...)
 }

@@ -20,10 +20,12 @@ type epochProof struct {
 type epochAnswer struct {
 	report
 	firstRound, lastRound uint64
+	// origin takes the place of FlagGranted unless hasOwnEpoch.
+	origin originStatement
 }
 
 func (r *Replica) isEpochConfirmed() bool {
-	return r.epochProof.isConfirmed || r.state.Epochs.Current <= firstEpoch || r.config.VoterCount == 1
+	return r.epochProof.isConfirmed || r.config.VoterCount == 1
 }
 
 func (r *Replica) sendEpochQueries() {
@@ -37,17 +39,12 @@ func (r *Replica) handleEpochQuery(query *Message) {
 }
 
 func (r *Replica) handleEpochReply(reply *Message) {
-	if r.isEpochConfirmed() || reply.RequesterNonce != r.nonce {
+	if r.isEpochConfirmed() || !r.hasOwnEpoch() || reply.RequesterNonce != r.nonce {
 		return
 	}
-	answer := &r.epochProof.answers[reply.From]
-	isNew := answer.nonce != reply.Nonce
-	if isNew {
-		*answer = epochAnswer{firstRound: r.epochProof.round}
-	}
-	answer.report, answer.lastRound = r.newReport(reply), max(answer.lastRound, reply.Round)
+	isNew := r.recordEpochAnswer(reply, reply.Round)
 	switch {
-	case reply.Flags.Has(FlagGranted) && reply.Flags.Has(FlagTrusted) || r.hasSimultaneousWitnesses():
+	case reply.Flags.Has(FlagGranted) && reply.Flags.Has(FlagTrusted) || r.countSimultaneousAnswers(r.isWitness) >= r.majority-1:
 		r.confirmEpoch()
 	case r.mayLeaveEpoch(reply):
 		r.state = HardState{ClusterID: r.state.ClusterID, IsEstablished: true, Term: r.state.Term, HasLostData: true}
@@ -59,21 +56,32 @@ func (r *Replica) handleEpochReply(reply *Message) {
 	}
 }
 
+// recordEpochAnswer reports whether reply is the first of its process.
+func (r *Replica) recordEpochAnswer(reply *Message, round uint64) (isNew bool) {
+	answer := &r.epochProof.answers[reply.From]
+	if isNew = answer.nonce != reply.Nonce; isNew {
+		*answer = epochAnswer{firstRound: r.epochProof.round}
+	}
+	answer.report, answer.lastRound = r.newReport(reply), max(answer.lastRound, round)
+	return isNew
+}
+
 func (r *Replica) confirmEpoch() {
 	r.epochProof.isConfirmed = true
 	r.startAsking()
 }
 
-// hasSimultaneousWitnesses requires that the witnesses ran at one moment, because only then the limit on lost disks applies to them.
+// countSimultaneousAnswers counts the peers that satisfy predicate and ran at one moment, because only then the limit on lost disks applies to them.
 // Otherwise a clone's directory could confirm this one, be removed, and a second one could take the other witness's slot.
-func (r *Replica) hasSimultaneousWitnesses() bool {
+func (r *Replica) countSimultaneousAnswers(predicate func(VoterID) bool) (count int) {
 	answers := &r.epochProof.answers
-	return r.countPeers(func(candidate VoterID) bool {
+	for _, candidate := range r.peerIDs {
 		round := answers[candidate].lastRound
-		return r.isMajorityWithSelf(func(id VoterID) bool {
-			return r.isWitness(id) && answers[id].firstRound < round && round <= answers[id].lastRound
-		})
-	}) > 0
+		count = max(count, r.countPeers(func(id VoterID) bool {
+			return predicate(id) && answers[id].firstRound < round && round <= answers[id].lastRound
+		}))
+	}
+	return count
 }
 
 // isWitness is also true for a peer with an empty or copied directory, which is certainly a lost disk. For a complete epoch
@@ -85,12 +93,17 @@ func (r *Replica) isWitness(id VoterID) bool {
 	return isListed(id) || hasNewDirectory && (r.state.Epochs.Current.isAttested() || r.countPeers(isListed) > 0)
 }
 
-// countDenials counts the running peers that lack this voter's epoch, and whose flags satisfy predicate.
-func (r *Replica) countDenials(predicate func(Flags) bool) int {
+// countRecentAnswers counts the running peers whose answers satisfy predicate.
+func (r *Replica) countRecentAnswers(predicate func(*epochAnswer) bool) int {
 	return r.countPeers(func(id VoterID) bool {
 		answer := &r.epochProof.answers[id]
-		return answer.nonce != 0 && r.now.Sub(answer.receivedAt) <= PauseTimeout && !answer.flags.Has(FlagGranted) && predicate(answer.flags)
+		return answer.nonce != 0 && r.now.Sub(answer.receivedAt) <= PauseTimeout && predicate(answer)
 	})
+}
+
+// countDenials counts the running peers that lack this voter's epoch, and whose flags satisfy predicate.
+func (r *Replica) countDenials(predicate func(Flags) bool) int {
+	return r.countRecentAnswers(func(answer *epochAnswer) bool { return !answer.flags.Has(FlagGranted) && predicate(answer.flags) })
 }
 
 // mayLeaveEpoch reports whether a directory that a trusted majority denies can continue as an empty one does, with its log.

@@ -12,7 +12,7 @@ import (
 func (s *HardState) Fork(clusterID event.ClusterID, addresses []string) HardState {
 	forked := HardState{ClusterID: clusterID, IsEstablished: true, Term: s.Term, HasVoted: true, VotedFor: NoVoter}
 	for slot, address := range addresses {
-		forked.Vector[slot] = Incarnation{Number: 1, Nonce: Nonce(binary.BigEndian.Uint64(clusterID[:]) | 1), Address: address}
+		forked.Vector[slot] = Incarnation{Number: initialNumber, Nonce: Nonce(binary.BigEndian.Uint64(clusterID[:]) | 1), Address: address}
 	}
 	return forked
 }

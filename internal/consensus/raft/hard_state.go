@@ -22,14 +22,19 @@ type HardState struct {
 	// IsSuperseded is true from the discovery that another data directory, or a later state of this one, has
 	// a higher incarnation and may have acknowledged batches, until recovery completes.
 	IsSuperseded bool
-	// Epochs is zero below wire.FeatureLevel4.
+
+	// The remaining fields are zero below wire.FeatureLevel4.
 	Epochs Epochs
+	// VerifiedNumbers has, for each peer, the highest Incarnation.Number under which it has told this voter that it is verified.
+	VerifiedNumbers [MaxVoters]uint64
+	// LacksVerifiedIncarnation is true while IsSuperseded is, once a peer has stated such a number above this directory's.
+	LacksVerifiedIncarnation bool
 }
 
 // DisownSlot turns the state of a file-level copy into that of a learner with a known loss.
 func (s *HardState) DisownSlot(slot VoterID) { s.HasLostData, s.Vector[slot].Nonce = true, 0 }
 
-// Encode writes the fields in declaration order, and Epochs only if it is not zero. The file that holds them has the format version.
+// Encode writes the fields in declaration order, and those from Epochs on only if that is not zero. The file that holds them has the format version.
 func (s *HardState) Encode(encoder *wire.Encoder) {
 	s.ClusterID.Encode(encoder)
 	encoder.PutBool(s.IsEstablished)
@@ -41,6 +46,10 @@ func (s *HardState) Encode(encoder *wire.Encoder) {
 	encoder.PutBool(s.IsSuperseded)
 	if s.Epochs.Current != 0 {
 		s.Epochs.Encode(encoder)
+		for _, number := range s.VerifiedNumbers {
+			encoder.PutUvarint(number)
+		}
+		encoder.PutBool(s.LacksVerifiedIncarnation)
 	}
 }
 
@@ -58,6 +67,10 @@ func DecodeHardState(decoder *wire.Decoder, hasEpochs bool) HardState {
 	}
 	if hasEpochs {
 		state.Epochs = DecodeEpochs(decoder)
+		for id := range state.VerifiedNumbers {
+			state.VerifiedNumbers[id] = decoder.ReadUvarint()
+		}
+		state.LacksVerifiedIncarnation = decoder.ReadBool()
 	}
 	return state
 }

@@ -29,6 +29,9 @@ type Generation uint32
 
 const generationShift = 32
 
+// initialNumber is that of each voter's first incarnation.
+const initialNumber = 1
+
 // GetGeneration returns the generation that the incarnation belongs to.
 func (i Incarnation) GetGeneration() Generation { return Generation(i.Number >> generationShift) }
 

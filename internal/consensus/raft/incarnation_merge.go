@@ -44,6 +44,22 @@ func (r *Replica) mergeVector(message *Message) {
 	}
 }
 
+// mergeVerifiedNumbers separates the supersessions that prove a lost disk from the others. An incarnation that was abandoned before
+// it was verified, as in a clone whose cold start was interrupted, can make any number of intact voters look rolled back.
+// A directory that heard a verified voter in a clone has the clone's epoch.
+func (r *Replica) mergeVerifiedNumbers(message *Message) {
+	state, number := &r.state, message.Vector[message.From].Number
+	// No directory is below the initial incarnation, so a new cluster writes nothing here.
+	if r.hasEpoch() && message.Flags.Has(FlagVerified) && max(state.VerifiedNumbers[message.From], initialNumber) < number {
+		state.VerifiedNumbers[message.From] = number
+		r.persistState()
+	}
+	if r.hasEpoch() && state.IsSuperseded && !state.LacksVerifiedIncarnation && state.Vector[r.config.Self].Number < message.VerifiedNumber {
+		state.LacksVerifiedIncarnation = true
+		r.persistState()
+	}
+}
+
 // raiseIncarnation leaves it to the caller to persist the state.
 func (r *Replica) raiseIncarnation(id VoterID, stated Incarnation) {
 	r.state.Vector[id] = stated

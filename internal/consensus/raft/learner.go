@@ -46,6 +46,9 @@ func (r *Replica) handleInvitation(invitation *Message) {
 	if isAddressed && !r.admitCluster(invitation) {
 		return
 	}
+	if isAddressed {
+		r.observeOriginStatement(invitation)
+	}
 	if isAddressed && !r.isEpochConfirmed() && slices.ContainsFunc(invitation.KnownEpochs, r.state.Epochs.Current.matches) {
 		r.confirmEpoch()
 	}

@@ -105,9 +105,13 @@ const (
 	// FlagVerified and FlagLearner state the sender's phase on every message, from wire.Version4 on.
 	FlagVerified
 	FlagLearner
+	// FlagAssignments, on every message from wire.Version4 on, means that the sender's committed log has an assignment of its cluster.
+	FlagAssignments
+	// FlagKnownLoss is the sender's HardState.HasLostData, from wire.Version4 on. FlagLostData also covers a supersession, which may be false.
+	FlagKnownLoss
 
 	// FlagReportedIncarnation, on every kind but KindBootstrap, means that the sender's own entry in Vector
-	// is what a peer reported. Only voters with wire.Version3 read it.
+	// is what a peer reported.
 	FlagReportedIncarnation = FlagSynced
 	version3Flags           = FlagVerified - 1
 )
@@ -157,11 +161,16 @@ type Message struct {
 
 	// The remaining fields are encoded from wire.Version4 on. Epoch is the sender's, on every kind.
 	Epoch Epoch
+	// VerifiedNumber is the sender's HardState.VerifiedNumbers of the receiver, on every kind.
+	VerifiedNumber uint64
 	// KnownEpochs is the sender's, on KindFenceReply and KindInvitation.
 	KnownEpochs []Epoch
 	// DirectoryID and Address are the sender's on KindInvitationReply. KindInvitation has the invited Address.
 	DirectoryID service.DirectoryID
 	Address     string
+
+	// isVersion3 is set by DecodeMessage.
+	isVersion3 bool
 }
 
 // GetLastHop returns the voter on whose connection the message arrives.
@@ -204,6 +213,7 @@ func (m *Message) Encode(encoder *wire.Encoder, version wire.Version) {
 		return
 	}
 	encoder.PutUvarint(uint64(m.Epoch))
+	encoder.PutUvarint(m.VerifiedNumber)
 	if m.Kind.hasKnownEpochs() {
 		encodeEpochList(encoder, m.KnownEpochs)
 	}
@@ -214,7 +224,7 @@ func (m *Message) Encode(encoder *wire.Encoder, version wire.Version) {
 }
 
 func (m *Message) decodeVersion4Fields(decoder *wire.Decoder) {
-	m.Epoch = Epoch(decoder.ReadUvarint())
+	m.Epoch, m.VerifiedNumber = Epoch(decoder.ReadUvarint()), decoder.ReadUvarint()
 	if m.Kind.hasKnownEpochs() {
 		m.KnownEpochs = decodeEpochList(decoder)
 	}
@@ -248,7 +258,8 @@ func DecodeMessage(payload []byte, version wire.Version) (Message, error) {
 	if message.Kind.IsForwarding() {
 		message.Peer, message.End = VoterID(decoder.ReadUint8()), event.DecodeLogPosition(decoder)
 	}
-	if version >= wire.Version4 {
+	message.isVersion3 = version < wire.Version4
+	if !message.isVersion3 {
 		message.decodeVersion4Fields(decoder)
 	}
 	batches, err := event.ParseBatches(decoder.ReadRaw(decoder.Len()))

@@ -54,14 +54,15 @@ type report struct {
 	// isDisputed is true if this voter's disk has a higher incarnation of the sender.
 	isDisputed  bool
 	receivedAt  clock.Instant
+	epoch       Epoch
 	knownEpochs []Epoch
 }
 
 func (r *Replica) newReport(message *Message) report {
 	return report{
 		nonce: message.Nonce, flags: message.Flags, term: message.Term, last: message.Last, commit: message.Commit, receivedAt: r.now,
-		knownEpochs: message.KnownEpochs,
-		isDisputed:  message.Vector[message.From].isBefore(r.state.Vector[message.From]),
+		epoch: message.Epoch, knownEpochs: message.KnownEpochs,
+		isDisputed: message.Vector[message.From].isBefore(r.state.Vector[message.From]),
 	}
 }
 
@@ -71,8 +72,9 @@ func (r *Replica) AttestIntact() {
 	wasTrusted := r.isTrusted()
 	// The incarnation of an untrusted process wins ties, so it must not complete a fence that counts this disk.
 	r.recovery.isIntact, r.recovery.isAttested = true, true
-	if r.state.Epochs.Current.isAttested() && !r.isEpochConfirmed() {
-		r.confirmEpoch() // The other voters of this majority may not have run since that epoch began.
+	// The other voters of this majority may not have run since an attested epoch began.
+	if r.state.Epochs.Current.isAttested() && !r.isEpochConfirmed() || r.awaitsOriginProof() {
+		r.confirmEpoch()
 	} else if r.phase == PhaseFencing && !wasTrusted {
 		r.startAsking()
 	}
@@ -162,10 +164,11 @@ func (r *Replica) hasTrustedMajority(reports *[MaxVoters]report) bool {
 	return count >= r.majority
 }
 
-// countsAsLost is true for a superseded disk too, which may be an old image. It may as well be intact
-// below an incarnation that an earlier process abandoned, so an operator can attest that.
+// countsAsLost is true for a superseded disk too, if the higher incarnation was verified. Below wire.FeatureLevel4 no voter records that,
+// and a clone of that level starts no epoch. The disk may then be intact, so an operator can attest that.
 func (r *Replica) countsAsLost() bool {
-	return r.state.HasLostData || r.state.IsSuperseded && !r.recovery.isAttested
+	isImage := r.state.IsSuperseded && (r.state.LacksVerifiedIncarnation || !r.hasEpoch())
+	return r.state.HasLostData || isImage && !r.recovery.isAttested
 }
 
 func (r *Replica) wasProvisional() bool { return r.state.Vector[r.config.Self].Nonce == 0 }

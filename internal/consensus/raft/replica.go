@@ -122,12 +122,14 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 	r.state.HasLostData = r.state.HasLostData || image.Freshness == FreshnessLost
 	switch {
 	case !r.state.IsEstablished:
+		r.epochProof.isConfirmed = true
 		r.startBootstrap()
 	case image.Freshness == FreshnessProven && r.announced.Address == config.Address:
 		r.phase, r.epochProof.isConfirmed = PhaseVerified, true
 		r.awaitLeader(startupDelay)
 	default:
-		r.recovery.isIntact, r.recovery.isAttested, r.epochProof.isConfirmed = config.IsAttested, config.IsAttested, config.IsAttested
+		r.recovery.isIntact, r.recovery.isAttested = config.IsAttested, config.IsAttested
+		r.epochProof.isConfirmed = config.IsAttested || !r.hasOwnEpoch() && r.log.getLastIndex() == 0
 		r.startAsking()
 	}
 	return r
@@ -186,6 +188,7 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 		return
 	}
 	r.epochProof.statedEpochs[message.From] = message.Epoch
+	r.observeOriginStatement(message)
 	switch {
 	case message.Kind == KindEpochQuery:
 		r.handleEpochQuery(message)
@@ -218,6 +221,7 @@ func (r *Replica) observeSender(message *Message) bool {
 	r.inheritEpoch(message)
 	r.observeEpoch(message)
 	r.mergeVector(message)
+	r.mergeVerifiedNumbers(message)
 	r.adoptAssignment()
 	if message.Kind == KindIncarnationQuery {
 		return true

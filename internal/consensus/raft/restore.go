@@ -19,6 +19,7 @@ func (r *Replica) finishRestore() {
 	s := &r.recovery.restore
 	if r.isPassed(s.termWritten) && !r.log.getLogPosition(r.log.durableIndex).IsBehind(s.target) {
 		r.phase, r.state.HasLostData, r.state.IsSuperseded, r.recovery.isAttested = PhaseVerified, false, false, false
+		r.state.LacksVerifiedIncarnation = false
 		r.presenceAt = r.now
 		r.persistState()
 		r.awaitLeader(resendInterval)

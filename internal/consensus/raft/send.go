@@ -7,7 +7,9 @@ func (r *Replica) setSenderFields(to VoterID, message Message) Message {
 	message.To, message.From, message.Nonce = to, r.config.Self, r.nonce
 	message.ClusterID, message.Term, message.Epoch = r.state.ClusterID, r.state.Term, r.state.Epochs.Current
 	if r.isEpochConfirmed() {
-		message.Vector = r.state.Vector
+		message.Vector, message.VerifiedNumber = r.state.Vector, r.state.VerifiedNumbers[to]
+	}
+	if r.isEpochConfirmed() || r.awaitsOriginProof() {
 		message.Vector[r.config.Self] = r.announced
 	}
 	message.Last, message.Commit = r.log.getLast(), r.log.getCommit()
@@ -20,9 +22,11 @@ func (r *Replica) getSenderFlags() Flags {
 		flagIf(r.isTrusted(), FlagTrusted) |
 		flagIf(r.phase == PhaseVerified, FlagVerified) |
 		flagIf(r.isLearner(), FlagLearner) |
+		flagIf(r.hasCommittedAssignment(), FlagAssignments) |
 		flagIf(r.hasAnnouncedIncarnation(), FlagOwner) |
 		flagIf(r.isAnnouncedReported, FlagReportedIncarnation) |
 		flagIf(r.countsAsLost(), FlagLostData) |
+		flagIf(r.state.HasLostData, FlagKnownLoss) |
 		flagIf(r.wasProvisional(), FlagProvisional) |
 		flagIf(r.canLead() && !r.health.IsStorageFull && !r.IsBlockedFromMajority(), FlagCanLead) |
 		flagIf(r.isBacklogged(), FlagBacklogged) |

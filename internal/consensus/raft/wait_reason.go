@@ -43,6 +43,9 @@ const (
 	// WaitReasonUnknownAttestation means that running peers have an attested epoch that this voter lacks. They may have the last
 	// copies of committed batches, so no majority may be attested without them.
 	WaitReasonUnknownAttestation
+	// WaitReasonUnprovenOrigin means that this log would replace the others, and may come from a clone that ran below wire.FeatureLevel4.
+	// AttestIntact removes it.
+	WaitReasonUnprovenOrigin
 )
 
 // FindWaitReason returns the current wait reason and the voters whose absence causes it.
@@ -116,6 +119,9 @@ func (r *Replica) findDiskWaitReason() WaitReason {
 
 // findEpochWaitReason does not blame this directory for the denials of voters with known losses. It may have the last copy of the log.
 func (r *Replica) findEpochWaitReason() WaitReason {
+	if !r.hasOwnEpoch() {
+		return r.findOriginWaitReason()
+	}
 	lostCount := r.countDenials(func(flags Flags) bool { return flags.Has(FlagLostData) })
 	deniedCount := r.countDenials(func(flags Flags) bool { return !flags.Has(FlagLostData) })
 	switch {

@@ -77,6 +77,12 @@ var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonUnknownAttestation: {text: "these voters resumed on an attestation that this voter has no record of: MISSING. If that was in this " +
 		"cluster, they may have the last copies of acknowledged events, and a voter that resumed with them has since returned from an image; " +
 		"restart that voter with an empty data directory. If it was in a clone, restart them with their own directories or empty ones"},
+	raft.WaitReasonUnprovenOrigin: {
+		text: "this voter's log ends in batches that most voters lack, and it cannot prove that it wrote them in this cluster. If its data directory " +
+			"has run in a clone of the cluster, restart it with its own directory or an empty one. If another voter's disk comes from an image, " +
+			"empty that one. Otherwise attest with `quorlog recover` that no voter's disk was restored from an image",
+		attestation: service.AttestNotRestored,
+	},
 	raft.WaitReasonNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},
 	raft.WaitReasonUnconfirmedLog: {text: "this voter's log ends in batches that the other voters do not have; if that lasts beyond an election, its data " +
 		"directory comes from a copy of the cluster, so restart it with its own directory or an empty one"},

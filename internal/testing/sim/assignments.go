@@ -149,19 +149,8 @@ func (f *faultInjector) assignSlots() {
 	}
 }
 
-// Remedy is what an operator did, after the faults, to end a wait that docs/safety.md lists as a limit.
-type Remedy uint8
-
-const (
-	remedyNone Remedy = iota
-	remedyAttestationAfterClone
-	remedyAttestation
-	remedyWipe
-	remedyCount
-)
-
 // completeAssignments is an operator who leaves one machine for each slot, and assigns it. If no leader can do that, the
-// machine gets the slot's address. The only attestation is for an intact disk that another directory can have superseded.
+// machine gets the slot's address.
 func (c *cluster) completeAssignments() {
 	for _, v := range c.voters {
 		if v.isContested() {
@@ -179,34 +168,7 @@ func (c *cluster) completeAssignments() {
 			v.address, v.disk.hasMarker = address, false
 			v.start()
 		}
-		hasHadOtherDirectory := c.hasInterruptedClone || v.disk.hasHadRival || v.disk.hasBeenReplaced
-		if v.getWaitReason() == raft.WaitReasonSupersededDisk && hasHadOtherDirectory && v.isAttestable() {
-			c.remedy = remedyAttestation
-			if c.hasInterruptedClone {
-				c.remedy = remedyAttestationAfterClone
-			}
-			v.applyReplicaInput(func(clock.Instant) { v.replica.AttestIntact() })
-		}
+		c.resolveWaitBelowLevel4(v)
 		c.emptyImageBeside(v)
 	}
 }
-
-// emptyImageBeside is an operator who empties a rolled-back disk that has left the attested epoch of the intact voter v without witnesses.
-func (c *cluster) emptyImageBeside(v *voter) {
-	epoch := v.disk.state.Epochs.Current
-	isNoWitness := func(peer *voter) bool {
-		state := &peer.disk.state
-		return state.Vector[peer.id].Nonce != 0 && !slices.Contains(state.Epochs.Known[:], epoch|1)
-	}
-	if !v.isRunning || v.hasLostDisk() || v.summary.Phase != raft.PhaseAsking || !isAttestedEpoch(epoch) || c.countVoters(isNoWitness) < c.getMajority() ||
-		c.countVoters(func(peer *voter) bool { return peer.getWaitReason() == raft.WaitReasonUnknownAttestation }) == 0 {
-		return
-	}
-	if index := slices.IndexFunc(c.voters, func(peer *voter) bool { return peer.disk.isLost && isNoWitness(peer) }); index >= 0 {
-		c.remedy = remedyWipe
-		c.voters[index].wipeDisk()
-		c.voters[index].start()
-	}
-}
-
-func isAttestedEpoch(epoch raft.Epoch) bool { return epoch != 0 && epoch%2 == 0 }

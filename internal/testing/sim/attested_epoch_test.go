@@ -99,33 +99,42 @@ func TestKnownImageBesideAnAttestedMajorityNamesTheRemedy(t *testing.T) {
 
 // D reports to the clone's cold start, and stops there. That directory recovers in the original before E gets one from the same clone.
 func TestDirectoryThatOnlyReportedInACloneIsNoWitnessAfterItsRecovery(t *testing.T) {
-	runScript(t, func(s *script) {
-		clones := s.runDrillAfter(func() {
-			s.holdMatching(func(sent envelope) bool {
-				return sent.receiver == s.d && (sent.Kind == raft.KindIncarnationQueryReply || sent.Flags.Has(raft.FlagVerified))
+	t.Run("beside verified voters", func(t *testing.T) {
+		runScript(t, func(s *script) {
+			misplaceTwoDirectoriesOfAClone(s, func() {
+				s.startAll()
+				s.waitForVerification(s.voters...)
 			})
-			s.startAll()
-			s.waitForVerification(s.a, s.b, s.c, s.e)
-			s.d.cutPower()
 		})
-		s.allowCandidates()
-		s.startAll()
-		s.waitForVerification(s.voters...)
-		s.d.misplaceDirectory(clones[s.d.id])
-		s.d.start()
-		s.waitForVerification(s.d)
-		s.runFor(recoveryDelay)
-		// Each fence spreads the epochs that its reporters know.
-		applyToEach((*voter).rebootHost, s.voters...)
-		s.waitForVerification(s.voters...)
-
-		applyToEach((*voter).cutPower, s.voters...)
-		s.e.misplaceDirectory(clones[s.e.id])
-		s.allowAllCandidates()
-		s.startAll()
-		s.expectNoElection()
-		s.expectWaitReason(s.e, raft.WaitReasonClonedDirectory)
 	})
+	t.Run("in a cold start", func(t *testing.T) { runScript(t, func(s *script) { misplaceTwoDirectoriesOfAClone(s, func() {}) }) })
+}
+
+func misplaceTwoDirectoriesOfAClone(s *script, beforeFirstDirectory func()) {
+	clones := s.runDrillAfter(func() {
+		s.holdMatching(func(sent envelope) bool {
+			return sent.receiver == s.d && (sent.Kind == raft.KindIncarnationQueryReply || sent.Flags.Has(raft.FlagVerified))
+		})
+		s.startAll()
+		s.waitForVerification(s.a, s.b, s.c, s.e)
+		s.d.cutPower()
+	})
+	s.allowCandidates()
+	beforeFirstDirectory()
+	s.d.misplaceDirectory(clones[s.d.id])
+	s.startAll()
+	s.waitForVerification(s.voters...)
+	s.runFor(recoveryDelay)
+	// Each fence spreads the epochs that its reporters know.
+	applyToEach((*voter).rebootHost, s.voters...)
+	s.waitForVerification(s.voters...)
+
+	applyToEach((*voter).cutPower, s.voters...)
+	s.e.misplaceDirectory(clones[s.e.id])
+	s.allowAllCandidates()
+	s.startAll()
+	s.expectNoElection()
+	s.expectWaitReason(s.e, raft.WaitReasonClonedDirectory)
 }
 
 // E is down while a second process at its address reports to a cold start, and hears no trusted peer before the next one.

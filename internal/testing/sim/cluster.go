@@ -83,9 +83,9 @@ type cluster struct {
 	skipsDialCheck bool
 	// cloneNumberIncrement, unless 0, is what a clone of the cluster adds to the numbers of its incarnations.
 	cloneNumberIncrement uint64
-	// hasInterruptedClone is true once a voter has had the directory of a clone that did not complete its cold start.
-	hasInterruptedClone bool
-	remedy              Remedy
+	// hasCloneWithoutEpoch is true once a voter has had the directory of a clone that ran below feature level 4.
+	hasCloneWithoutEpoch bool
+	remedy               Remedy
 	// wrongClockNames lists the voters whose wall clocks were stepped.
 	wrongClockNames []string
 }

@@ -305,15 +305,54 @@ func TestVoterStoresNoIncarnationOfAClone(t *testing.T) {
 	})
 }
 
-// The directory has only reported in the clone, so it has a true epoch, and incarnations that make every voter look rolled back.
-func TestAttestationResumesBesideACloneWhoseColdStartWasInterrupted(t *testing.T) {
+// The directory has only reported in the clone, so it has a true epoch, and incarnations above those of every voter.
+func TestClusterResumesBesideACloneWhoseColdStartWasInterrupted(t *testing.T) {
 	runScript(t, func(s *script) {
 		applyToEach((*voter).cutPower, s.voters...)
 		s.e.misplaceDirectory(s.e.buildForkedDirectory(s.e.disk.data, 0))
 		s.startAll()
+		s.waitForVerification(s.voters...)
+	})
+}
+
+func TestClusterResumesAfterTheRemovalOfAnInterruptedClone(t *testing.T) {
+	runScript(t, func(s *script) {
+		applyToEach((*voter).cutPower, s.voters...)
+		s.e.misplaceDirectory(s.e.buildForkedDirectory(s.e.disk.data, 0))
+		replies := s.holdMessages(raft.KindIncarnationQueryReply, anyVoter, anyVoter)
+		s.startAll()
+		s.waitUntil("every voter is superseded", func() bool { return s.countVoters(func(v *voter) bool { return v.disk.state.IsSuperseded }) >= 4 })
+		s.e.restoreOwnDirectory()
+		replies.stopCollecting()
+		s.e.start()
+		s.waitForVerification(s.voters...)
+	})
+}
+
+// Three disks are lost, which no promise covers. D is down while A, B and C reboot.
+func TestThreeImagesStopTheClusterBesideOneVoterThatHeardThemVerified(t *testing.T) {
+	runScript(t, func(s *script) {
+		rolledBack := []*voter{s.a, s.b, s.c}
+		var images []*vfs.Memory
+		s.d.kill()
+		for _, v := range rolledBack {
+			images = append(images, v.disk.data.Clone())
+			v.rebootHost()
+			s.waitForVerification(v)
+			s.runFor(recoveryDelay)
+		}
+		applyToEach((*voter).cutPower, s.voters...)
+		s.runFor(settleDelay)
+		var originals []*vfs.Memory
+		for i, v := range rolledBack {
+			originals = append(originals, v.disk.data)
+			v.replaceDisk(images[i])
+		}
+		s.startAll()
 		s.expectNoElection()
 		s.expectWaitReason(s.a, raft.WaitReasonSupersededDisk)
-		s.attestAsRequested(s.a, s.b, s.c, s.d)
-		s.commitAppend("next")
+		for i, v := range rolledBack {
+			v.replaceDisk(originals[i])
+		}
 	})
 }

@@ -169,7 +169,8 @@ func (f *faultInjector) attestIntactDisks() {
 }
 
 func isAttestationOffered(waitReason raft.WaitReason) bool {
-	return waitReason == raft.WaitReasonUnprovenDisk || waitReason == raft.WaitReasonUnansweredFence || waitReason == raft.WaitReasonSupersededDisk
+	return waitReason == raft.WaitReasonUnprovenDisk || waitReason == raft.WaitReasonUnansweredFence ||
+		waitReason == raft.WaitReasonSupersededDisk || waitReason == raft.WaitReasonUnprovenOrigin
 }
 
 // loseQuorumOverlap lets a bare majority commit, and then connects another majority whose only

@@ -37,6 +37,7 @@ func TestFenceReplyOfSupersededIncarnationIsCancelledWhenItsSuccessorIsAlreadyKn
 		asks := s.holdMessages(raft.KindIncarnationQuery, s.c, s.b)
 		isolation.matches = func(sent envelope) bool { return !asks.matches(sent) && (sent.sender == s.b || sent.receiver == s.b) }
 		s.c.start()
+		s.waitUntil("C asks", func() bool { return len(asks.collected) > 0 })
 		s.deliverMessages(asks)
 		s.deliverMessages(fenceReplies)
 		s.expectTrue(s.b.summary.Phase == raft.PhaseFencing, "B still waits for its first fence")

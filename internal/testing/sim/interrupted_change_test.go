@@ -63,6 +63,7 @@ func TestDirectoryOfACloneFromBeforeTheUpgradeDoesNotReport(t *testing.T) {
 		s.runFor(settleDelay)
 		s.startAll()
 		s.expectNoElection()
-		s.expectTrue(s.e.summary.Phase != raft.PhaseVerified && len(s.e.replica.ListContradictingPeers()) > 0, "E finds the contradiction")
+		isRefused := len(s.e.replica.ListContradictingPeers()) > 0 || s.e.getWaitReason() == raft.WaitReasonUnprovenOrigin
+		s.expectTrue(s.e.summary.Phase != raft.PhaseVerified && isRefused, "E finds the contradiction, or lacks a proof of its origin")
 	})
 }

@@ -68,7 +68,6 @@ func (v *voter) buildFileCopy(data *vfs.Memory) *vfs.Memory {
 // reported to the others' fences, and has no epoch of its own. An empty data gives the directory of another cluster.
 func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVoters ...*voter) *vfs.Memory {
 	c := v.cluster
-	c.hasInterruptedClone = c.hasInterruptedClone || batchCount == 0
 	return v.rewriteDirectory(data, func(image raft.DiskImage) raft.DiskWrite {
 		state, last := image.State, image.Committed
 		if len(image.Tail) > 0 {
@@ -81,9 +80,14 @@ func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVot
 		if state.IsEstablished = true; batchCount > 0 {
 			state.HasLostData, state.IsSuperseded, increment = false, false, max(1, c.cloneNumberIncrement)
 			state.Term += drawElement[event.Term](c.random, 1, 5)
-			state.Epochs.Current = cloneEpoch
-			if len(absentVoters) > 0 {
+			switch {
+			case image.State.IsEstablished && state.Epochs.Current == 0:
+				// A clone below feature level 4 starts no epoch. Each generation that it took would be another lost disk.
+				increment, c.hasCloneWithoutEpoch = 1, true
+			case len(absentVoters) > 0:
 				state.Epochs.Current = attestedCloneEpoch
+			default:
+				state.Epochs.Current = cloneEpoch
 			}
 		}
 		for id, cloned := range c.voters {

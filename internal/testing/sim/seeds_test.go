@@ -64,8 +64,8 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 	workers.Wait()
 	t.Logf("%d seeds: %d steps, %d elections, %d committed events, %d forwarded batches, %d assignments",
 		*seedCount, stepCount.Load(), electionCount.Load(), eventCount.Load(), forwardedBatchCount.Load(), assignmentCount.Load())
-	t.Logf("remedies after the faults: %d attestations after an interrupted clone, %d other attestations, %d wipes of an image",
-		remedyCounts[remedyAttestationAfterClone].Load(), remedyCounts[remedyAttestation].Load(), remedyCounts[remedyWipe].Load())
+	t.Logf("remedies after the faults: %d below feature level 4, %d wipes of an image beside an attested majority",
+		remedyCounts[remedyBelowLevel4].Load(), remedyCounts[remedyWipe].Load())
 	if !t.Failed() && (eventCount.Load() < 50**seedCount || electionCount.Load() < 2**seedCount ||
 		*seedCount >= 100 && (forwardedBatchCount.Load() < *seedCount || 2*assignmentCount.Load() < *seedCount)) {
 		t.Error("the runs commit too few events, hold too few elections, forward too few batches or assign too few slots to test anything")
