@@ -9,6 +9,9 @@ import time
 from harness import IS_CONTROL, Cluster, NameServer, create_archive_flags, drop_packets, expect, poll_until, run_case, stop_dropping_packets, wait_until
 from lib_reports import append_all, get_local_start_offset
 
+# These events are twice the 16 MiB that a leader can resend from memory.
+EVENT_COUNT = 3000
+
 
 def check_voter_rejoins():
     cluster = Cluster(voter_flags=[*create_archive_flags(), "--local-window", "1MiB", "--tail-size", "1MiB"], domain="quorlog.test")
@@ -20,17 +23,20 @@ def check_voter_rejoins():
     append_all(leader, 100)
     voter, *others = sorted(cluster.voters, key=lambda voter: voter is leader)
     drop_packets(f"ip saddr {voter.ip} ip daddr != 127.0.0.1", f"ip daddr {voter.ip} ip saddr != 127.0.0.1")
-    append_all(leader, 8000, size=12000, batch_size=40)
-    wait_until(lambda: min(map(get_local_start_offset, others)) > 7500, "the other voters to remove old events")
+    append_all(leader, EVENT_COUNT - 100, size=12000, batch_size=40)
+    start_offset = 0
+    while start_offset <= EVENT_COUNT - 600:  # A slow disk removes few segments a second, so the timeout applies to each step.
+        start_offset = wait_until(lambda: (offset := min(map(get_local_start_offset, others))) > start_offset and offset,
+                                  f"the other voters to remove the events from offset {start_offset}")
     os.rename("archive", "archive.unmounted")
     name_server.is_failing = not IS_CONTROL
     stop_dropping_packets()
     wait_until(lambda: "copying a checkpoint" in voter.log_path.read_text(), "the voter to copy a checkpoint", 30)
     time.sleep(3)
-    is_ready = poll_until(lambda: voter.is_ready() and voter.get_status().get("end_offset") == 8100, 30)
+    is_ready = poll_until(lambda: voter.is_ready() and voter.get_status().get("end_offset") == EVENT_COUNT, 30)
     status = voter.get_status()
     expect(is_ready, f"33 s after its checkpoint, the voter is {status.get('state')} "
-                     f"with ready={status.get('ready')}, end_offset={status.get('end_offset')} of 8100 and warnings={status.get('warnings')} {voter.get_exit_message()}")
+                     f"with ready={status.get('ready')}, end_offset={status.get('end_offset')} of {EVENT_COUNT} and warnings={status.get('warnings')} {voter.get_exit_message()}")
     return "the voter rejoined by a checkpoint"
 
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,8 +11,10 @@ import (
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
@@ -86,6 +89,17 @@ func TestLogThatIsRestoredWithoutItsArchiveStartsANewOne(t *testing.T) {
 	startPlannedRestore(t, "--archive", newArchive.Location, "--data-dir", t.TempDir()).waitForExit(0, "The archive ends at offset 4,")
 }
 
+// unlockedFS reads the data directory of a running voter.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// hasStoredLog reports whether the log in dataDirectory has all committed batches. A voter is ready while some of them still wait for its disk.
+func hasStoredLog(dataDirectory string, term event.Term, endOffset event.Offset) bool {
+	store, err := voterstore.OpenReadOnlyStore(unlockedFS{vfs.OS}, dataDirectory)
+	return err == nil && store.Last.Term == term && store.Last.EndOffset == endOffset && store.Last.Index >= max(store.CommitIndex, store.SyncedIndex)
+}
+
 func TestLaggingVoterKeepsEventsThatTheArchiveHasLost(t *testing.T) {
 	t.Parallel()
 	store := newArchiveDirectory(t)
@@ -99,10 +113,11 @@ func TestLaggingVoterKeepsEventsThatTheArchiveHasLost(t *testing.T) {
 
 	// voter-3 has the only copy of the first events, and no cache has what it lacks.
 	requireNoError(t, cluster.Restart(cluster.ListMembers().ListNames()...))
-	cluster.waitForStatus(func(s service.Status) bool {
-		return s.IsReady && s.Archive.LocalStartOffset > 10 && hasWarning("until it finds them in the archive")(s)
-	}, "voter-3")
 	survivor := cluster.GetMember("voter-3").DataDirectory
+	cluster.waitForStatus(func(s service.Status) bool {
+		return s.IsReady && s.Archive.LocalStartOffset > 10 && hasWarning("until it finds them in the archive")(s) &&
+			hasStoredLog(survivor, s.Term, event.Offset(len(expected)))
+	}, "voter-3")
 	requireNoError(t, errors.Join(cluster.Kill("voter-3"), os.Rename(store.Location+".unmounted", store.Location)))
 	startPlannedRestore(t, "--source", survivor, "--archive", store.Location, "--data-dir", t.TempDir()).
 		waitForExit(0, fmt.Sprintf("The log ends at offset %d,", len(expected)))
