@@ -168,7 +168,5 @@ func (c *cluster) completeAssignments() {
 			v.address, v.disk.hasMarker = address, false
 			v.start()
 		}
-		c.resolveWaitBelowLevel4(v)
-		c.emptyImageBeside(v)
 	}
 }

@@ -44,6 +44,9 @@ func (c *cluster) requireProgress() {
 			c.checker.failf("no progress %s after healing; acknowledged: %t\n%s", healingTimeout, isAcknowledged, c.describeMembers())
 		}
 		c.completeAssignments()
+		if deadline.Sub(c.now) < healingTimeout-remedyDelay {
+			c.applyRemedies()
+		}
 		if !isAcknowledged {
 			c.sendAttempt(request, func() { isAcknowledged = true })
 		}

@@ -45,6 +45,9 @@ func (s *script) runDrill(prepare func()) []*vfs.Memory {
 
 // runDrillAfter is runDrill on the voters that startClone leaves verified.
 func (s *script) runDrillAfter(startClone func()) []*vfs.Memory {
+	// At level 4 every disk then records the assignments, so only an epoch can refuse a directory of the clone.
+	s.commitAppend("records-the-earlier-commits")
+	s.waitForConvergence()
 	clones := s.runClone(func() {
 		s.allowCandidates()
 		startClone()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
@@ -17,6 +18,16 @@ const (
 	remedyWipe
 	remedyCount
 )
+
+// remedyDelay follows the end of the faults, so that a wait which ends by itself gets no remedy.
+const remedyDelay = 10 * time.Second
+
+func (c *cluster) applyRemedies() {
+	for _, v := range c.voters {
+		c.resolveWaitBelowLevel4(v)
+		c.emptyImageBeside(v)
+	}
+}
 
 // resolveWaitBelowLevel4 is an operator who knows whether the directory of v comes from a clone. Without epochs, the voters cannot always tell.
 func (c *cluster) resolveWaitBelowLevel4(v *voter) {
