@@ -34,6 +34,15 @@ func (e *conflictError) Error() string {
 
 func (*conflictError) Unwrap() error { return kerr.InvalidRecord }
 
+// trimmedPredecessorError is Kafka's answer after retention has removed a producer's last batch. Clients then take a new epoch.
+type trimmedPredecessorError struct{ startOffset event.Offset }
+
+func (e *trimmedPredecessorError) Error() string {
+	return fmt.Sprintf("the preceding batch is not in the log, which is trimmed before offset %d; continue with a new epoch", e.startOffset)
+}
+
+func (*trimmedPredecessorError) Unwrap() error { return kerr.UnknownProducerID }
+
 // awaitBatches fills in each batch's err, or else its receipts and resends. The responder calls it in the order of the
 // requests. The resends of all partitions are compared together, because their originals are interleaved in the log.
 func (s *server) awaitBatches(ctx context.Context, batches []*pendingBatch) {
@@ -158,6 +167,9 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 	case errors.Is(refusal, problem.PredecessorMissing) && pending.plan.IsFirst && first.After != "":
 		// A deposed leader may lack the predecessor, so only a confirmed absence is final.
 		if _, err := s.findRequest(ctx, first.After); errors.Is(err, problem.NotFound) {
+			if startOffset := s.Backend.GetStartOffset(); startOffset > 0 {
+				return &trimmedPredecessorError{startOffset}
+			}
 			return kafkaproducer.ErrPredecessorRejected
 		}
 	}

@@ -200,6 +200,10 @@ func (c *connection) startAppend(ctx context.Context, received *request, pending
 		return err
 	}
 	position.SkipsConflict = pending.plan.IsSplit
+	// A trim may have freed the request ID of a predecessor that this run has seen stored.
+	if position.Sequence > 0 && position.SettledCount == position.Sequence && c.Backend.GetStartOffset() > 0 {
+		request.After = ""
+	}
 	c.submitAppend(pending, request, position, startTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
 		pending.recordResult(index, receipt, err)
 		c.releaseWindow(weight)

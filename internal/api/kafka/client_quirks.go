@@ -60,11 +60,6 @@ const (
 	saramaSoftwareName      = "sarama"
 )
 
-// isDefaultClientID knows the constant defaults of librdkafka, franz-go, sarama and kafkajs.
-func isDefaultClientID(clientID string) bool {
-	return slices.Contains([]string{"rdkafka", franzSoftwareName, saramaSoftwareName, "kafkajs"}, clientID)
-}
-
 // The versions of requests that identify clients.
 const (
 	// minSoftwareNameVersion is the first ApiVersions in which a client names its software.

@@ -57,6 +57,45 @@ func TestHighWatermarkMarksOnlyAConfirmedEnd(t *testing.T) {
 	}
 }
 
+// electingReader has no leader for its first failureCount leader reads.
+type electingReader struct {
+	service.Reader
+	failureCount atomic.Int64
+}
+
+func (r *electingReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if request.Consistency == service.ConsistencyLeader && r.failureCount.Add(-1) >= 0 {
+		return service.Page{}, problem.NoQuorum
+	}
+	return r.Reader.Read(ctx, request)
+}
+
+func TestHighWatermarkAwaitsAnElectionButOnlyOneWaitOfAnOutage(t *testing.T) {
+	log := servicetest.NewLog()
+	config, reader := newConfig(log), &electingReader{Reader: log}
+	config.Backend.Reader = reader
+	commitEvents(t, log, "scans", 0, 5, 1)
+	conn := dialNewServer(t, config)
+	fetch := func(failureCount, expected int64) (leaderReadCount int64) {
+		t.Helper()
+		reader.failureCount.Store(failureCount)
+		position := &testPosition{topic: "scans"}
+		if conn.fetchPartitions(1<<20, position); position.offset != 5 || position.highWatermark != expected {
+			t.Fatalf("after %d failures the consumer has %+v, expected offset 5 and the high watermark %d", failureCount, position, expected)
+		}
+		return failureCount - reader.failureCount.Load()
+	}
+	const outage = 1 << 30
+	conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: franzSoftwareName})
+	fetch(1, 5)
+	fetch(outage, 6)
+	if readCount := fetch(outage, 6); readCount != 1 {
+		t.Fatalf("a later Fetch of the outage asked the leader %d times, expected once", readCount)
+	}
+	fetch(0, 5)
+	fetch(1, 5)
+}
+
 // interruptingReader fails every period-th read.
 type interruptingReader struct {
 	service.Reader

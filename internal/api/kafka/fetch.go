@@ -109,12 +109,13 @@ func (c *connection) answerFetch(ctx context.Context, received *request, query f
 			c.metrics.CountFetchedRecords(topic.Name, first.RecordCount)
 		}
 	}
-	c.fetcher.refreshStreamEnds(ctx, query.streams, c.fetcher.isEndUnknown)
-	for i, current := range query.streams {
-		if result := results[i]; !current.isOutOfRange {
-			result.HighWatermark = int64(c.findHighWatermark(ctx, current))
-			result.LogStartOffset, result.LastStableOffset = int64(current.ends.getStartOffset(current.partition.index)), result.HighWatermark
+	if c.setHighWatermarks(ctx, query.streams, results) && c.hasLostLeadership(received) {
+		c.fetcher.releaseMemory()
+		for _, result := range results {
+			result.HighWatermark, result.RecordBatches = -1, []byte{}
 		}
+		c.failFetch(received, kerr.NotLeaderForPartition, results...)
+		return
 	}
 	c.fetcher.prepareNextFetch(ctx, query)
 }

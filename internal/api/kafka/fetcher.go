@@ -46,6 +46,8 @@ type fetcher struct {
 	// confirmTime is when the leader was last asked for the end of the log, and isEndConfirmed whether it answered.
 	confirmTime    time.Time
 	isEndConfirmed bool
+	// isInOutage means that a Fetch has waited for an election in vain. See setHighWatermarks.
+	isInOutage bool
 	// These are when a search for a high watermark, and a call for the ends of partitions, last failed.
 	searchFailureTime, refreshFailureTime time.Time
 	scanCount                             int

@@ -49,7 +49,7 @@ func (f *fetcher) isEndUnknown(current *stream) bool {
 }
 
 // findHighWatermark equals the consumer's position only if the partition has no further record before a confirmed end of the log.
-func (c *connection) findHighWatermark(ctx context.Context, current *stream) event.Offset {
+func (c *connection) findHighWatermark(ctx context.Context, current *stream) (_ event.Offset, isGuess bool) {
 	position, logEnd, known := current.getPosition(), c.fetcher.endOffset, current.getKnownEnd()
 	isBehind := current.getNextOffset() < logEnd
 	if current.isWholeLog() {
@@ -61,9 +61,36 @@ func (c *connection) findHighWatermark(ctx context.Context, current *stream) eve
 		known.offset = max(known.offset, current.batches[len(current.batches)-1].NextOffset)
 	}
 	if known.offset <= position && (!c.fetcher.isEndConfirmed || isBehind && known.logEnd < logEnd) {
-		return position + 1
+		return position + 1, true
 	}
-	return max(known.offset, position)
+	return max(known.offset, position), false
+}
+
+// setHighWatermarks reports whether it has waited for an election. A guess would fall by 1 once the next leader confirms the end.
+// After a wait in vain, the connection guesses at once until a leader answers again, so that an outage delays its records only once.
+func (c *connection) setHighWatermarks(ctx context.Context, streams []*stream, results []*fetchResult) (hasWaited bool) {
+	f := &c.fetcher
+	for waitEnd := time.Now().Add(maxElectionWait); ; hasWaited = true {
+		f.refreshStreamEnds(ctx, streams, f.isEndUnknown)
+		hasGuess := false
+		for i, current := range streams {
+			if result := results[i]; !current.isOutOfRange {
+				offset, isGuess := c.findHighWatermark(ctx, current)
+				result.HighWatermark, result.LastStableOffset, hasGuess = int64(offset), int64(offset), hasGuess || isGuess
+				result.LogStartOffset = int64(current.ends.getStartOffset(current.partition.index))
+			}
+		}
+		if !hasGuess {
+			f.isInOutage = f.isInOutage && !f.isEndConfirmed
+			return hasWaited
+		}
+		if f.isInOutage || time.Now().After(waitEnd) || !notify.Sleep(ctx, confirmationRetryInterval) {
+			f.isInOutage = true
+			return hasWaited
+		}
+		f.refreshFailureTime = time.Time{}
+		f.confirmEndOffset(ctx)
+	}
 }
 
 // searchHighWatermark returns known.searchEnd if the search fails.

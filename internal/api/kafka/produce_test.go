@@ -251,3 +251,25 @@ func FuzzDecodeProduce(f *testing.F) {
 		}
 	})
 }
+
+func TestProducerContinuesAfterATrimOfItsLastBatch(t *testing.T) {
+	const startOffset = 7
+	log := servicetest.NewLog()
+	config, afterIDs := newConfig(log), make(chan string, 3)
+	config.Backend.GetLogStart = func() event.LogPosition { return event.LogPosition{EndOffset: startOffset} }
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		afterIDs <- request.After
+		log.Append(request, deadline, callback)
+	})
+	conn := dialNewServer(t, config)
+	result := conn.roundTrip(testBatch{sequence: 5}.buildRequest("a")).(*kmsg.ProduceResponse).Topics[0].Partitions[0]
+	if requireCode(t, result.ErrorCode, kerr.UnknownProducerID); result.LogStartOffset != startOffset || <-afterIDs == "" {
+		t.Fatalf("the refusal has the start offset %d, expected %d after a check of the predecessor", result.LogStartOffset, startOffset)
+	}
+	for sequence := range int32(2) {
+		conn.sendBatch(testBatch{epoch: 1, sequence: sequence}, "a").expectOffset(int64(sequence))
+		if after := <-afterIDs; after != "" {
+			t.Fatalf("batch %d depends on %q, which a trim may have removed", sequence, after)
+		}
+	}
+}

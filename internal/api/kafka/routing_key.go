@@ -105,10 +105,8 @@ func (c *connection) recordHost(received *request) {
 	}
 	key := getClientKey(received)
 	c.isHostRecorded = true
-	// One client behind a NAT pool uses many addresses in turn, so only open connections count. A default ID names no single client.
-	if !isDefaultClientID(received.clientID) {
-		c.releaseHost = func() { c.SharedKeys.removeHost(key, c.clientHost) }
-	}
+	// One client behind a NAT pool uses many addresses in turn, so only open connections count. Closed ones are no load either.
+	c.releaseHost = func() { c.SharedKeys.removeHost(key, c.clientHost) }
 	if c.SharedKeys.addHost(key, c.clientHost) {
 		c.Logger.Info("Kafka clients on many hosts have one client.id, so their IP addresses also select their gateways and followers; "+
 			"behind a NAT or proxies, give each its own client.id", "client_id", received.clientID, "host_count", minSharingHosts)

@@ -74,18 +74,18 @@ func TestKeyOfManyHostsIsReportedOnce(t *testing.T) {
 	}
 }
 
-func TestOnlyOpenConnectionsCountUnlessTheClientIDIsADefault(t *testing.T) {
+func TestOnlyOpenConnectionsCountAsHostsOfAClientID(t *testing.T) {
 	for _, test := range []struct {
 		clientID         string
 		openCount        int
 		isSharedExpected bool
-	}{{"billing", 0, false}, {"billing", 1, true}, {"rdkafka", 0, true}} {
+	}{{"billing", 0, false}, {"billing", 1, true}, {"rdkafka", 0, false}, {"rdkafka", 1, true}} {
 		gateway := newRoutingMembers(func(*Config) {})["gateway-1"]
 		for index := range minSharingHosts {
 			for connectionIndex := range 2 {
 				c := &connection{server: gateway.server, clientHost: fmt.Sprint("10.1.0.", index)}
 				c.recordHost(&request{key: kmsg.Produce, clientID: test.clientID})
-				if connectionIndex >= test.openCount && c.releaseHost != nil {
+				if connectionIndex >= test.openCount {
 					c.releaseHost()
 				}
 			}

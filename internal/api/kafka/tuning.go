@@ -82,6 +82,12 @@ const (
 	// maxEndConfirmationDuration bounds how long a Fetch waits for the leader before it serves records without a confirmed end.
 	maxEndConfirmationDuration = 500 * time.Millisecond
 
+	// maxElectionWait is how much longer a Fetch waits once, instead of guessing a high watermark. With
+	// maxEndConfirmationDuration, it exceeds an election after a leader's pause.
+	maxElectionWait = 1500 * time.Millisecond
+	// confirmationRetryInterval separates its calls to the leader.
+	confirmationRetryInterval = 20 * time.Millisecond
+
 	// maxSearchBytes bounds the scan of one search by time. The bytes are uncompressed.
 	maxSearchBytes = 256 << 20
 	// maxSearchDuration bounds the scans of a request's searches by time, and the searches of a Fetch, whose records wait for them.
@@ -147,8 +153,8 @@ const (
 	// maxTrackedClients bounds each table of routing keys.
 	maxTrackedClients = 4096
 	// minSharingHosts is the number of hosts with one client key from which their addresses spread them.
-	// It exceeds the addresses that a member sees for one client behind a load balancer.
-	minSharingHosts = 8
+	// It exceeds the connections that the producers and consumers of one process have open to one member.
+	minSharingHosts = 16
 	// maxSharedKeys bounds a BrokerState.
 	maxSharedKeys = 256
 )

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: one Kafka client with its own client.id is behind a NAT pool of 16 addresses. It connects to its gateway 16 times, one after the other.
+"""Steps: one Kafka client with librdkafka's default client.id is behind a NAT pool of 32 addresses. It connects to its gateway 32 times, one after the other.
 Expected: all 6 gateways still name one gateway for it, whichever address they see. Otherwise it stalls as in kafka_consumers_stall_behind_source_nat.
 Control: the pool has 7 addresses."""
 import itertools
@@ -9,12 +9,12 @@ from harness import IS_CONTROL, allocate_ip, expect, run_case, wait_until
 from lib_kafka import create_cluster
 from lib_kafka_routing import find_gateway_ip
 
-CLIENT_ID = "billing-7"
+CLIENT_ID = "rdkafka"
 
 
 def check_members_agree():
     gateways = create_cluster(gateway_count=6).start_until_ready().gateways
-    pool_ips = [allocate_ip() for _ in range(7 if IS_CONTROL else 16)]
+    pool_ips = [allocate_ip() for _ in range(7 if IS_CONTROL else 32)]
 
     def find_agreed_ip():
         named_ips = {find_gateway_ip(gateway.ip, pool_ips[0], CLIENT_ID) for gateway in gateways}

@@ -1,18 +1,30 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: 48 hosts with one client.id, as with a library's default, each load metadata from one of 6 gateways and connect to the leader that it names.
+"""Steps: 48 hosts with one client.id, as with a library's default, each load metadata from one of 6 gateways and stay connected to the leader that it names.
 They repeat that, as clients do every 5 minutes. The gateway to which the ID leads is then restarted.
 Expected: no gateway serves over half of the hosts, and all gateways name the same one for a host. With CONTROL=1, each host has its own client.id."""
 import collections
 
 from harness import IS_CONTROL, allocate_ip, expect, poll_until, run_case, stop_members, wait_until
 from lib_kafka import create_cluster
-from lib_kafka_routing import find_gateway_ip
+from lib_kafka_routing import connect_to_broker, find_gateway_ip, request_gateway_ip
 
 HOST_COUNT = 48
+connections_by_host = {}
+
+
+def get_client_id(host_ip):
+    return host_ip if IS_CONTROL else "rdkafka"
 
 
 def find_leader_ip(broker_ip, host_ip):
-    return find_gateway_ip(broker_ip, host_ip, host_ip if IS_CONTROL else "rdkafka")
+    return find_gateway_ip(broker_ip, host_ip, get_client_id(host_ip))
+
+
+def move_to_leader(leader_ip, host_ip):
+    if host_ip in connections_by_host:
+        connections_by_host[host_ip].close()
+    connections_by_host[host_ip] = connect_to_broker(leader_ip, host_ip)
+    request_gateway_ip(connections_by_host[host_ip], get_client_id(host_ip))
 
 
 def expect_spread(gateways, host_ips, context):
@@ -22,7 +34,7 @@ def expect_spread(gateways, host_ips, context):
         host_counts.clear()
         for index, host_ip in enumerate(host_ips):
             leader_ip = find_leader_ip(gateways[index % len(gateways)].ip, host_ip)
-            find_leader_ip(leader_ip, host_ip)
+            move_to_leader(leader_ip, host_ip)
             host_counts[leader_ip] += 1
         return max(host_counts.values()) <= HOST_COUNT / 2
 
