@@ -31,6 +31,8 @@ type appendOptions struct {
 	isWhole, isJSON          bool
 	isDataNull               bool
 	allowsPartialAppends     bool
+	// wasLogEmpty is from the start of an import.
+	wasLogEmpty bool
 }
 
 func newAppendCommand() *cobra.Command {
@@ -127,6 +129,9 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 		},
 		countDuplicate: current.addReceipt,
 	}
+	if err == nil && o.inputFormat.value == formatJSONLines && !hasRequestID {
+		o.wasLogEmpty = isLogEmpty(command.Context(), cluster)
+	}
 	if err == nil {
 		summary, err = current.run(command.Context(), func(send sendFunc) error { return o.sendInput(input, isWhole, template, kafkaBatches, send) })
 	}
@@ -165,6 +170,7 @@ func (o *appendOptions) sendInput(input io.Reader, isWhole bool, template client
 		return readLines(input, sender.sendData)
 	case o.inputFormat.value == formatJSONLines:
 		importer := recordImporter{topic: o.topic, keepsRequestIDs: o.requestID == "", allowsPartialAppends: o.allowsPartialAppends, send: sendWithPrefix}
+		importer.kafkaIDs.wasLogEmpty = o.wasLogEmpty
 		importer.kafkaIDs.findRequest = func(requestID string) (client.Receipt, error) {
 			return kafkaBatches.findRequest(o.requestIDPrefix + requestID)
 		}

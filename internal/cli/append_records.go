@@ -3,10 +3,13 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/api/eventjson"
@@ -36,37 +39,93 @@ type recordImporter struct {
 	expectedCount int
 }
 
+const (
+	// maxReadAheadLines bounds the lookups in flight, and maxReadAheadBytes the memory of their lines.
+	maxReadAheadLines = 512
+	maxReadAheadBytes = 16 << 20
+)
+
+// importedLine is a decoded line. awaitCopyID is set if it belongs to a Kafka batch.
+type importedLine struct {
+	number      int
+	byteCount   int64
+	record      client.Record
+	hasOffset   bool
+	awaitCopyID func() (string, error)
+}
+
 // importRecords drops the last append before an error, because the failed line may be part of it.
+// It decodes ahead of the appends, so that the lookups of many Kafka batches overlap.
 func (i *recordImporter) importRecords(input io.Reader) error {
-	if err := readLongLines(input, eventjson.MaxLineBytes, i.addLine); err != nil {
-		return err
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	lines, memory := make(chan importedLine, maxReadAheadLines), semaphore.NewWeighted(maxReadAheadBytes)
+	var readError error
+	go func() {
+		defer close(lines)
+		readError = readLongLines(input, eventjson.MaxLineBytes, func(lineNumber int, text []byte) error {
+			byteCount := int64(min(len(text), maxReadAheadBytes))
+			if err := memory.Acquire(ctx, byteCount); err != nil {
+				return err
+			}
+			line, err := i.decodeLine(text)
+			if line.number, line.byteCount = lineNumber, byteCount; err != nil {
+				return addLineNumber(lineNumber, err)
+			}
+			select {
+			case lines <- line:
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+	}()
+	for line := range lines {
+		if err := i.addLine(line); err != nil {
+			return err
+		}
+		memory.Release(line.byteCount)
+	}
+	if readError != nil {
+		return readError
 	}
 	return i.sendAppend()
 }
 
-func (i *recordImporter) addLine(lineNumber int, line []byte) error {
-	record, err := i.decoder.DecodeRecord(line)
+func (i *recordImporter) decodeLine(text []byte) (line importedLine, err error) {
+	record, err := i.decoder.DecodeRecord(text)
 	if err != nil {
-		return addLineNumber(lineNumber, err)
+		return line, err
 	}
 	if record.Topic = cmp.Or(i.topic, record.Topic); i.topic != "" {
 		record.ProducerPartition = event.ProducerPartition{}
 	}
+	record.Event = cloneEvent(record.Event)
+	line.record, line.hasOffset = record, i.decoder.HasOffset()
+	if batchName, isReserved := strings.CutPrefix(record.RequestID, event.KafkaIDPrefix); !isReserved {
+		i.kafkaIDs.recordCopy(record.RequestID)
+	} else if i.keepsRequestIDs {
+		line.awaitCopyID = i.kafkaIDs.selectRequestID(batchName, &record)
+	}
+	return line, nil
+}
+
+func (i *recordImporter) addLine(line importedLine) (err error) {
+	lineNumber, record := line.number, line.record
 	if !i.keepsRequestIDs {
 		return i.send(lineNumber, "", record.Event)
 	}
-	if record.AppendPosition.Count == 0 && i.decoder.HasOffset() && !i.allowsPartialAppends {
+	if record.AppendPosition.Count == 0 && line.hasOffset && !i.allowsPartialAppends {
 		return fmt.Errorf("line %d: the event at offset %d has no append_count, so it may be only a part of the append %q, which would block the whole append for ever; "+
 			"export again with this release's `quorlog read`, or pass --allow-partial-appends if no --from, --limit, filter or failure has cut an append", lineNumber, record.Offset, record.RequestID)
 	}
 	// Clients cannot use a Kafka batch's ID, and such a batch may exceed the limits of an append.
-	if suffix, isReserved := strings.CutPrefix(record.RequestID, event.KafkaIDPrefix); isReserved {
+	if line.awaitCopyID != nil {
 		if i.kafkaBatches != nil {
 			if isStored, err := i.kafkaBatches.skipIfStored(&record); isStored || err != nil {
 				return addLineNumber(lineNumber, err)
 			}
 		}
-		if record.RequestID, err = i.kafkaIDs.selectRequestID(suffix, &record); err != nil {
+		if record.RequestID, err = line.awaitCopyID(); err != nil {
 			return addLineNumber(lineNumber, err)
 		}
 		record.AppendPosition = event.AppendPosition{Count: 1}
@@ -92,7 +151,7 @@ func (i *recordImporter) addLine(lineNumber int, line []byte) error {
 			return newPartialAppendError(lineNumber, i.requestID, fmt.Sprint("before offset ", record.Offset))
 		}
 	}
-	i.events, i.lastOffset = append(i.events, cloneEvent(record.Event)), record.Offset
+	i.events, i.lastOffset = append(i.events, record.Event), record.Offset
 	if i.byteCount += record.Size(); i.byteCount > event.MaxAppendBytes || len(i.events) > event.MaxAppendEvents {
 		i.expectedCount = 0
 		return i.sendAppend() // It fails, and names the limit.

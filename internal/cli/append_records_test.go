@@ -170,3 +170,20 @@ func TestImportSkipsCopiesOfTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 		}
 	}
 }
+
+func TestImportIntoAnEmptyLogLooksUpOnlyAFormThatItHasStored(t *testing.T) {
+	var lookups, sentIDs []string
+	importer := recordImporter{keepsRequestIDs: true, allowsPartialAppends: true, send: func(_ int, requestID string, _ ...client.Event) error {
+		sentIDs = append(sentIDs, requestID)
+		return nil
+	}}
+	importer.kafkaIDs = kafkaIDSelector{wasLogEmpty: true, findRequest: func(requestID string) (client.Receipt, error) {
+		lookups = append(lookups, requestID)
+		return client.Receipt{}, nil
+	}}
+	const counted = `{"offset":4,"request_id":"~kafka/a","data_text":"","append_count":1}` + "\n"
+	err := importer.importRecords(strings.NewReader(counted + counted + `{"offset":4,"request_id":"~kafka/a","data_text":""}`))
+	if err != nil || !slices.Equal(lookups, []string{"kafka/a#0"}) || !slices.Equal(sentIDs, slices.Repeat(lookups, 3)) {
+		t.Fatalf("the import looked up %q and sent %q, expected one lookup and one ID; error %v", lookups, sentIDs, err)
+	}
+}

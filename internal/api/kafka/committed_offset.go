@@ -3,10 +3,12 @@ package kafkaapi
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 )
@@ -31,6 +33,19 @@ func (s *server) newCursorClamper(ctx context.Context, requested []kmsg.OffsetFe
 		}
 		return topics, s.partitionEnds.refreshEnds(ctx, topics)
 	})}
+}
+
+// submitIdleCursors takes the cursors for which clampCursor has succeeded.
+func (c cursorClamper) submitIdleCursors(grant *auth.Grant, topicName string, cursors []uncountedCursor) {
+	if len(cursors) == 0 {
+		return
+	}
+	if topics, _ := c.findTopics(); topics[topicName] != nil {
+		ends := topics[topicName]
+		c.idleCursors.submitCursors(grant, ends, slices.DeleteFunc(cursors, func(current uncountedCursor) bool {
+			return current.index < 0 || int(current.index) >= ends.topic.PartitionCount
+		}))
+	}
 }
 
 // clampCursor returns an offset from the partition's earliest to its latest, from which the same records follow as from nextOffset.

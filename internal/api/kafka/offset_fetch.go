@@ -63,12 +63,14 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 	response := &kmsg.OffsetFetchResponse{ErrorCode: received.reportError(groupErrors, err)}
 	for _, topic := range requested {
 		errorCode := received.reportError(groupErrors, cmp.Or(err, received.authorizeTopic(topic.Topic)))
+		var committed []uncountedCursor
 		response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: topic.Topic, Partitions: mapSlice(topic.Partitions, func(index int32) kmsg.OffsetFetchResponseTopicPartition {
 			result := kmsg.OffsetFetchResponseTopicPartition{Partition: index, Offset: noCommittedOffset, LeaderEpoch: -1, Metadata: new(""), ErrorCode: errorCode}
 			position, exists := findCursor(cursors, kafkastate.FormatCursorName(groupName, topic.Topic, index))
 			if exists && errorCode == 0 {
 				if offset, err := clamper.clampCursor(ctx, topic.Topic, index, cursors[position].NextOffset); err == nil {
 					result.Offset, result.Metadata = int64(offset), &cursors[position].KafkaMetadata
+					committed = append(committed, uncountedCursor{cursors[position].Cursor, event.Partition(index)})
 				} else {
 					// Java retries only after an error of the whole group.
 					result.ErrorCode = received.reportError(groupErrors, err)
@@ -77,6 +79,7 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 			}
 			return result
 		})})
+		clamper.submitIdleCursors(received.grant, topic.Topic, committed)
 	}
 	return response
 }

@@ -46,6 +46,7 @@ type server struct {
 	topology          topologyCache
 	coordinator       *kafkagroup.Coordinator
 	partitionEnds     partitionEnds
+	idleCursors       idleCursorQueue
 	metrics           *metrics.Kafka
 	refusalLog        refusalLog
 	pauses            pauseDetector
@@ -69,7 +70,7 @@ func newServer(config Config) *server {
 	s.topology.inspectBroker = config.InspectBroker
 	s.Losses, s.SharedKeys = cmp.Or(s.Losses, new(LossReport)), cmp.Or(s.SharedKeys, new(SharedKeyDetector))
 	s.refusalLog.logger, s.refusalLog.byKind = config.Logger, map[[2]string]*refusalLogState{}
-	s.partitionEnds.finder = config.Backend.PartitionEndFinder
+	s.partitionEnds.finder, s.idleCursors = config.Backend.PartitionEndFinder, newIdleCursorQueue()
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{
 		Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned, Logger: config.Logger,
 	})
@@ -86,6 +87,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 	backgroundCtx, cancelBackground := context.WithCancel(ctx)
 	defer cancelBackground()
 	connections.Go(func() { s.coordinator.RunReconciliation(backgroundCtx) })
+	connections.Go(func() { s.runIdleCursorJobs(backgroundCtx) })
 	connections.Go(func() { s.pauses.runProbes(backgroundCtx) })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {

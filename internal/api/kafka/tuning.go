@@ -102,6 +102,8 @@ const (
 	minSortedCommitPartitions = 4 * maxConcurrentCalls
 	// maxSavedTimeSearches bounds the partitions whose interrupted search by time a member remembers.
 	maxSavedTimeSearches = 4096
+	// maxIdleCursorJobs bounds the topics of groups that wait for a search by moveIdleCursors.
+	maxIdleCursorJobs = 1024
 	// searchGrowthFactor multiplies the event count from each step of a search to the next.
 	searchGrowthFactor = 8
 )

@@ -2,11 +2,12 @@
 """Steps: a cluster of the previous release has a topic of three partitions, of which the first is idle. Its members are upgraded one at a time.
 At feature level 4 the topic gets more records, and another topic 140,000. The voters are then killed and restarted, and finally restored from the archive.
 Expected: no latest offset ever falls or hides a record. From level 4, each stands still, and that of a partition with a new record follows it exactly.
+A group that has read the idle partition has no lag once it has fetched its offsets.
 The previous release's client, which decodes stored batches and checks their checksums, reads every event."""
 import json
 import signal
 
-from harness import QUORLOG, are_ready, create_archive_flags, expect, require, run_case, run_required, stop_members, wait_until
+from harness import QUORLOG, are_ready, create_archive_flags, expect, poll_until, require, run_case, run_required, stop_members, wait_until
 from lib_kafka import append_lines, create_cluster, create_topic, run_cli
 from lib_latest_offsets import fetch_latest_offsets
 
@@ -59,6 +60,9 @@ def check_latest_offsets():
     expected[2] = produce_record(cluster, 2)
     append_lines(cluster, "scans", range(140_000))
     expect_latest_offsets("at feature level 4")
+    run_cli(cluster, "cursors", "set", "billing@payments:0", "1")
+    run_required("kcat", "-b", gateway.kafka_address, "-G", "billing", "-e", "-X", "enable.auto.commit=false", "payments")
+    expect(poll_until(lambda: gateway.get_json("/v1/cursors")["cursors"][0]["lag"] == 0, 30), "a group that has read the idle partition keeps a lag")
     flags = ("read", "--servers", cluster.servers)
     events = run_required(QUORLOG, *flags)
     expect(run_required(PREVIOUS_EXECUTABLE, *flags) == events, "the previous release's client reads other events")
