@@ -36,6 +36,8 @@ type Append struct {
 	EventCount int
 	// Payload is the encoded events and their topics. It is immutable.
 	Payload []byte
+	// Frame, unless nil, is the compressed form of Payload and of the payloads that follow it in memory. It is not encoded.
+	Frame *PayloadFrame
 	// Writer is the name of the client's token, or empty. The member that authenticated the client sets it.
 	// Encode omits it, so no client can. It may alias the same memory as Payload.
 	Writer string
@@ -51,6 +53,9 @@ type Append struct {
 	// IsOnlyCopy means that no client awaits the append or will send it again, so it is worth storing however late
 	// it reaches the leader. It is neither stored nor encoded.
 	IsOnlyCopy bool
+	// WaitsForCapacity means that the client bounds its own appends in flight, and would idle after a refusal. The member then
+	// queues and resends the append until its deadline, unless the quorum is lost. It is neither stored nor encoded.
+	WaitsForCapacity bool
 	// IsCallerGone, unless nil, reports whether the client has closed its connection. It must not block, and is neither stored nor encoded.
 	IsCallerGone func() bool
 }
