@@ -1,152 +1,89 @@
 package kafkaapi
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	kafkaproducer "github.com/quorlog/quorlog/internal/api/kafka/producer"
-	"github.com/quorlog/quorlog/internal/base/backoff"
-	"github.com/quorlog/quorlog/internal/base/event"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
-// A producer with acks=0 never sends a batch again, and only TCP limits its rate. Where another producer gets
-// a retriable error for overload, its connection therefore waits, and reads nothing meanwhile.
-//
-// Such an error also idles franz-go for up to 5 s. The gateway therefore resends the refused appends of
-// other producers too, within their deadlines. The late responses limit those producers' rates.
+// A retriable error idles franz-go for up to 5 s, and a producer with acks=0 never sends a batch again. Every append therefore
+// has event.Append.WaitsForCapacity. In return, a connection reads nothing while its windows are full, or while it waits for memory.
 
 const (
 	// maxPartBytes bounds the batches of a Produce with acks=0 that start together. A larger batch starts alone.
 	maxPartBytes = 64 << 10
 	// headroomDivisor leaves kafkarecord.MaxBatchBytes of the smallest memory for clients. See produce_parts.go.
 	headroomDivisor = 8
-	// overloadTimeout bounds each wait for memory, and the retries of each append.
+	// overloadTimeout bounds each wait for memory, and each append of a producer with acks=0.
 	overloadTimeout = time.Minute
 	// memoryRetryInterval separates the attempts to reserve memory.
 	memoryRetryInterval = 10 * time.Millisecond
 	// maxThrottleTime is far below the request timeouts of clients, which count their pause.
 	maxThrottleTime = time.Second
-	// maxTimeoutDoublings leaves time for several attempts within overloadTimeout.
-	maxTimeoutDoublings = 2
-	// minRetryTimeout must remain for another attempt of an append with an answer. Less could turn its refusal into an unknown outcome.
-	minRetryTimeout = time.Second
+	// bulkWindowDivisor gives server.bulkWindow from the memory for clients. That is at most half of what the append path holds.
+	bulkWindowDivisor = 4
+	// minBulkBytes is what a connection may have unanswered without waiting for server.bulkWindow.
+	minBulkBytes = 64 << 10
+	// minLinkBytesPerSecond is the slowest link to the leader on which a connection's appends meet their deadlines.
+	minLinkBytesPerSecond = 100_000
+	// maxAppendTimeout bounds how late a paused gateway can store the batch of an epoch that its producer has left.
+	maxAppendTimeout = 4 * service.DefaultTimeout
 )
 
-// overloadBackoff separates the attempts of an append.
-var overloadBackoff = backoff.Policy{Min: 10 * time.Millisecond, Max: 250 * time.Millisecond}
-
-// retryQueue resends the refused appends of one run in sequence order, with one timer. In any other order, the
-// forwarder would refuse them again, or the leader would hold them while they fill the client's window.
-type retryQueue struct {
-	// sendMutex keeps a new append from overtaking a resend. Callbacks never take it, because they may run within startAttempt.
-	sendMutex sync.Mutex
-
-	mutex sync.Mutex
-	// appends is empty unless a call of resendAppends is scheduled.
-	appends []*retryingAppend
+// window bounds the bytes of unanswered appends.
+type window struct {
+	slots    *semaphore.Weighted
+	maxBytes int
 }
 
-// submitAppend starts a new append, or queues it behind its refused predecessors.
-func (q *retryQueue) submitAppend(a *retryingAppend) {
-	q.sendMutex.Lock()
-	defer q.sendMutex.Unlock()
-	q.mutex.Lock()
-	isQueued := len(q.appends) > 0
-	if isQueued {
-		q.appends = append(q.appends, a)
+func newWindow(maxBytes int) window { return window{semaphore.NewWeighted(int64(maxBytes)), maxBytes} }
+
+// acquireBytes lets a larger append have the window alone. It returns the argument of releaseBytes, which is 0 after an error.
+func (w window) acquireBytes(ctx context.Context, byteCount int) (weight int64, err error) {
+	weight = int64(min(byteCount, w.maxBytes))
+	if err := w.slots.Acquire(ctx, weight); err != nil {
+		return 0, err
 	}
-	q.mutex.Unlock()
-	if !isQueued {
-		a.startAttempt()
+	return weight, nil
+}
+
+func (w window) releaseBytes(weight int64) {
+	if weight > 0 {
+		w.slots.Release(weight)
 	}
 }
 
-func (q *retryQueue) scheduleRetry(a *retryingAppend) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.appends = append(q.appends, a); len(q.appends) == 1 {
-		time.AfterFunc(overloadBackoff.GetNthDelay(int(a.request.AttemptNumber)-1), q.resendAppends)
+// appendCharge is what one unanswered append holds.
+type appendCharge struct{ byteCount, splitWeight, bulkWeight int64 }
+
+// chargeAppend blocks while a window is full. The caller must call releaseAppend, also after an error.
+func (c *connection) chargeAppend(ctx context.Context, byteCount int, usesSplitWindow bool) (charge appendCharge, err error) {
+	if usesSplitWindow {
+		charge.splitWeight, err = c.splitWindow.acquireBytes(ctx, byteCount)
 	}
+	charge.byteCount = int64(byteCount)
+	if c.unansweredBytes.Add(charge.byteCount) > minBulkBytes && err == nil {
+		charge.bulkWeight, err = c.bulkWindow.acquireBytes(ctx, byteCount)
+	}
+	return charge, err
 }
 
-func (q *retryQueue) resendAppends() {
-	q.sendMutex.Lock()
-	defer q.sendMutex.Unlock()
-	q.mutex.Lock()
-	appends := q.appends
-	q.appends = nil
-	q.mutex.Unlock()
-	slices.SortFunc(appends, func(a, b *retryingAppend) int { return cmp.Compare(a.position.Sequence, b.position.Sequence) })
-	for _, a := range appends {
-		a.startAttempt()
-	}
+func (c *connection) releaseAppend(charge appendCharge) {
+	c.unansweredBytes.Add(-charge.byteCount)
+	c.splitWindow.releaseBytes(charge.splitWeight)
+	c.bulkWindow.releaseBytes(charge.bulkWeight)
 }
 
-// retryingAppend is an append that the gateway sends again after a refusal.
-type retryingAppend struct {
-	connection *connection
-	run        *runOwner
-	request    event.Append
-	position   chain.Position
-	// deadline ends the retries, and also the last attempt unless request.IsOnlyCopy.
-	deadline time.Time
-	// unknownCount is the number of attempts with an unknown outcome. Each doubles the timeout of the next, which
-	// waits behind that copy on a slow link. With a constant timeout, the copies would fill the link and all expire.
-	unknownCount int
-	callback     service.AppendCallback
-}
-
-// submitAppend sends an append of pending, whose result is due at deadline unless nobody awaits it.
-func (c *connection) submitAppend(pending *pendingBatch, request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
-	submitted := &retryingAppend{connection: c, run: pending.run, request: request, position: position, deadline: deadline, callback: callback}
-	if pending.omitsAnswer && !pending.run.IsIdempotent() {
-		submitted.request.IsOnlyCopy, submitted.deadline = true, time.Now().Add(overloadTimeout)
-	}
-	pending.run.retries.submitAppend(submitted)
-}
-
-func (a *retryingAppend) startAttempt() {
-	deadline := a.deadline
-	if a.request.IsOnlyCopy {
-		deadline = time.Now().Add(service.DefaultTimeout << min(a.unknownCount, maxTimeoutDoublings))
-	}
-	a.request.AttemptNumber++
-	chain.Append(a.connection.Backend.Appender, a.request, a.position, deadline, a.finishAttempt)
-}
-
-func (a *retryingAppend) finishAttempt(receipt event.Receipt, err error) {
-	if err != nil {
-		a.connection.throttle.recordResult(err)
-	}
-	if err != nil && a.shouldRetry(err) && a.connection.serving.Err() == nil {
-		if errors.Is(err, problem.OutcomeUnknown) {
-			a.unknownCount++
-		}
-		a.run.retries.scheduleRetry(a)
-		return
-	}
-	if a.request.IsOnlyCopy && err != nil && !errors.Is(err, problem.RequestIDConflict) {
-		a.connection.hasAbandonedAppend.Store(true)
-	}
-	a.callback(receipt, err)
-}
-
-// shouldRetry is false for problem.NoQuorum, because its error, or closing the connection, moves the producer to another gateway.
-func (a *retryingAppend) shouldRetry(err error) bool {
-	if !a.request.IsOnlyCopy {
-		// After a failure in the run, the producer sends this batch again itself.
-		return errors.Is(err, problem.Overloaded) && applyStep(a.run, (*kafkaproducer.Run).CheckAdmission) == nil && time.Until(a.deadline) >= minRetryTimeout
-	}
-	isRetriable := errors.Is(err, problem.Overloaded) || errors.Is(err, problem.PredecessorMissing) || errors.Is(err, problem.OutcomeUnknown)
-	return isRetriable && !a.connection.hasAbandonedAppend.Load() && time.Now().Before(a.deadline)
+// getAppendTimeout gives a backlog the time to pass a slow link, but ends before the Produce's own timeout.
+// With a constant timeout, the producer's resends would wait behind their expired originals, and expire too.
+func getAppendTimeout(unansweredBytes int64, produceTimeout time.Duration) time.Duration {
+	transferTime := time.Duration(unansweredBytes) * time.Second / minLinkBytesPerSecond
+	return max(min(transferTime, produceTimeout/10*9, maxAppendTimeout), service.DefaultTimeout)
 }
 
 // getMemoryTimeout leaves half of a Produce's own timeout for its appends.

@@ -3,9 +3,7 @@ package kafkaapi
 import (
 	"io"
 	"net"
-	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,60 +70,75 @@ func TestBatchesWithoutIdempotenceStayWithinTheClientWindow(t *testing.T) {
 	}
 }
 
-func TestAppendWithoutAcksIsRetriedAfterTheClientHasClosed(t *testing.T) {
-	for _, code := range []problem.Code{problem.Overloaded, problem.PredecessorMissing, problem.OutcomeUnknown} {
-		log := servicetest.NewLog()
-		config := newConfig(log)
-		var attemptCount atomic.Int32
-		config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
-			if attemptCount.Add(1) > 3 {
-				log.Append(request, deadline, callback)
-				return
-			}
-			if code == problem.OutcomeUnknown {
-				log.Append(request, deadline, func(event.Receipt, error) {})
-			}
-			callback(event.Receipt{}, code)
-		})
-		conn := dialNewServer(t, config)
-		conn.sendRequest(buildPlainRequest(0, "a"))
-		conn.sendRequest(buildPlainRequest(0, "b"))
-		conn.finishUpload()
-		requireValues(t, log, "a", "b")
+// The append path resends such an append. See TestChainThatWaitsForCapacityIsResentOnlyAfterAnOverload in package forward.
+func TestAppendsWithoutAcksWaitForCapacityAfterTheClientHasClosed(t *testing.T) {
+	log := servicetest.NewLog()
+	config, delayed, startTime := newConfig(log), make(chan func(), 2), time.Now()
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		if !request.WaitsForCapacity || !request.IsOnlyCopy || request.IsCallerGone != nil || deadline.Before(startTime.Add(overloadTimeout)) {
+			t.Errorf("the append is %+v with the deadline %v, expected one that waits for %s", request, deadline, overloadTimeout)
+		}
+		delayed <- func() { log.Append(request, deadline, callback) }
+	})
+	conn := dialNewServer(t, config)
+	conn.sendRequest(buildPlainRequest(0, "a"))
+	conn.sendRequest(buildPlainRequest(0, "b"))
+	requireNoError(t, conn.Conn.(*net.TCPConn).CloseWrite())
+	first, second := <-delayed, <-delayed
+	first()
+	second()
+	_, err := io.Copy(io.Discard, conn)
+	requireNoError(t, err)
+	requireValues(t, log, "a", "b")
+}
+
+func TestBulkProducersWaitForOneWindowThatASmallBatchPasses(t *testing.T) {
+	const clientBytes, bulkCount = 4 << 20, 4
+	log, listener := servicetest.NewLog(), openListener(t)
+	config, delayed := newConfig(log), make(chan func(), bulkCount)
+	config.Backend.Resources = budget.NewResources(budget.Limits{ClientBytes: clientBytes})
+	var unansweredCount atomic.Int32
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		if request.Size() < minBulkBytes {
+			log.Append(request, deadline, callback)
+			return
+		}
+		if unansweredCount.Add(1) > 1 {
+			t.Error("the unanswered appends exceed the window")
+		}
+		delayed <- func() {
+			unansweredCount.Add(-1)
+			log.Append(request, deadline, callback)
+		}
+	})
+	startServer(t, listener, config)
+	var conns []*testConn
+	for producerID := range int64(bulkCount) {
+		value := strings.Repeat("x", clientBytes/bulkWindowDivisor*3/5)
+		conns = append(conns, dialServer(t, listener.Addr().String()).sendBatch(testBatch{producerID: producerID}, value))
+	}
+	for i := range int64(bulkCount) {
+		finishBulk := <-delayed
+		dialServer(t, listener.Addr().String()).sendBatch(testBatch{producerID: bulkCount + i}, "a").expectOffset(2 * i)
+		finishBulk()
+	}
+	for _, conn := range conns {
+		conn.expectProduceError(nil)
 	}
 }
 
-func TestAppendsWithoutAcksAreResentInSequenceOrder(t *testing.T) {
-	const batchCount = min(50, maxPipelinedRequests)
-	log := servicetest.NewLog()
-	config := newConfig(log)
-	var mutex sync.Mutex
-	var callbacks []service.AppendCallback
-	var predecessorID string
-	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if request.AttemptNumber == 1 {
-			if callbacks = append(callbacks, callback); len(callbacks) == batchCount {
-				for _, refuse := range callbacks {
-					refuse(event.Receipt{}, problem.Overloaded)
-				}
-			}
-			return
+func TestOnlyABacklogExtendsTheTimeoutOfAnAppend(t *testing.T) {
+	for _, test := range []struct {
+		unansweredBytes          int64
+		produceTimeout, expected time.Duration
+	}{
+		{1000, 30 * time.Second, 5 * time.Second}, {1_000_000, 30 * time.Second, 10 * time.Second}, {9_000_000, 30 * time.Second, 20 * time.Second},
+		{9_000_000, 10 * time.Second, 9 * time.Second}, {9_000_000, 0, 5 * time.Second},
+	} {
+		if timeout := getAppendTimeout(test.unansweredBytes, test.produceTimeout); timeout != test.expected {
+			t.Errorf("%+v: the timeout is %s", test, timeout)
 		}
-		if request.After != predecessorID {
-			t.Errorf("resent append %q follows %q, expected %q", request.RequestID, predecessorID, request.After)
-		}
-		predecessorID = request.RequestID
-		log.Append(request, deadline, callback)
-	})
-	conn, values := dialNewServer(t, config), make([]string, batchCount)
-	for i := range values {
-		values[i] = strconv.Itoa(i)
-		conn.sendRequest(buildPlainRequest(0, values[i]))
 	}
-	conn.finishUpload()
-	requireValues(t, log, values...)
 }
 
 func TestAppendWithoutAcksAndWithoutAQuorumClosesTheConnection(t *testing.T) {

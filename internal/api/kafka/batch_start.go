@@ -16,7 +16,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
-	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
@@ -173,30 +172,23 @@ func (c *connection) startBatch(ctx context.Context, produce *pendingProduce, pe
 	}
 	pending.outcome, pending.receipts = make(chan error, 1), make([]event.Receipt, len(pending.appends))
 	for i := range pending.appends {
-		if err := c.startAppend(ctx, produce.received, pending, i); err != nil {
+		if err := c.startAppend(ctx, produce, pending, i); err != nil {
 			pending.recordFailure(err)
 			return
 		}
 	}
 }
 
-// startAppend blocks while the connection's window is full, except for a whole batch with idempotence. Admission would otherwise refuse
-// the last appends of a split batch, and its producer would send the whole batch again, with the same result.
-// A refusal would also reorder or lose the batches of a producer without idempotence.
-func (c *connection) startAppend(ctx context.Context, received *request, pending *pendingBatch, index int) error {
-	request, startTime, weight := pending.appends[index], received.arrivalTime, int64(0)
-	if pending.plan.IsSplit || !pending.run.IsIdempotent() {
-		weight = int64(min(request.Size()+appendOverheadBytes, splitWindowBytes))
-		if err := c.splitWindow.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		startTime = time.Now()
-	}
+// startAppend may wait for the windows. A producer with idempotence bounds its whole batches itself.
+func (c *connection) startAppend(ctx context.Context, produce *pendingProduce, pending *pendingBatch, index int) error {
+	request, usesSplitWindow := pending.appends[index], pending.plan.IsSplit || !pending.run.IsIdempotent()
+	charge, err := c.chargeAppend(ctx, request.Size()+appendOverheadBytes, usesSplitWindow)
 	var position chain.Position
-	var err error
-	pending.run.update(func(run *kafkaproducer.Run) { position, err = run.TakePosition() })
+	if err == nil {
+		pending.run.update(func(run *kafkaproducer.Run) { position, err = run.TakePosition() })
+	}
 	if err != nil {
-		c.releaseWindow(weight)
+		c.releaseAppend(charge)
 		return err
 	}
 	position.SkipsConflict = pending.plan.IsSplit
@@ -204,17 +196,23 @@ func (c *connection) startAppend(ctx context.Context, received *request, pending
 	if position.Sequence > 0 && position.SettledCount == position.Sequence && c.Backend.GetStartOffset() > 0 {
 		request.After = ""
 	}
-	c.submitAppend(pending, request, position, startTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+	startTime, timeout := produce.received.arrivalTime, getAppendTimeout(c.unansweredBytes.Load(), produce.body.timeout)
+	if usesSplitWindow {
+		startTime = time.Now()
+	}
+	request.WaitsForCapacity, request.AttemptNumber = true, 1
+	if pending.omitsAnswer && !pending.run.IsIdempotent() {
+		request.IsOnlyCopy, timeout = true, overloadTimeout
+	}
+	chain.Append(c.Backend.Appender, request, position, startTime.Add(timeout), func(receipt event.Receipt, err error) {
+		if err != nil {
+			c.throttle.recordResult(err)
+		}
+		// A failure must stop the successors before they get the windows.
 		pending.recordResult(index, receipt, err)
-		c.releaseWindow(weight)
+		c.releaseAppend(charge)
 	})
 	return nil
-}
-
-func (c *connection) releaseWindow(weight int64) {
-	if weight > 0 {
-		c.splitWindow.Release(weight)
-	}
 }
 
 // recordFailure keeps the first failure.

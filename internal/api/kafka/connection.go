@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 )
@@ -28,11 +27,11 @@ type connection struct {
 	clientHost string
 	memory     connectionMemory
 	// splitWindow counts the bytes of the unanswered appends of split batches, and of producers without idempotence.
-	splitWindow *semaphore.Weighted
+	splitWindow window
+	// unansweredBytes counts those of all appends.
+	unansweredBytes atomic.Int64
 	// serving ends when the server does. Unlike the receiver's context, it outlasts the client's close.
 	serving context.Context
-	// hasAbandonedAppend means that a retryingAppend has failed. Its successors would retry until their deadlines.
-	hasAbandonedAppend atomic.Bool
 	// queue leads from the receiver to the responder.
 	queue         chan pendingResponse
 	metadataDelay metadataDelay
@@ -91,7 +90,7 @@ type pendingResponse struct {
 
 func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	defer socket.Close()
-	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket), splitWindow: semaphore.NewWeighted(splitWindowBytes)}
+	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket), splitWindow: newWindow(splitWindowBytes)}
 	c.id = 1<<31 | s.connectionCount.Add(1)
 	c.lastArrivalTime = time.Now()
 	c.serving, c.queue = ctx, make(chan pendingResponse, maxPipelinedRequests)

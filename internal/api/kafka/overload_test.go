@@ -2,7 +2,6 @@ package kafkaapi
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,36 +14,14 @@ import (
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
-func TestBriefOverloadDelaysBatchesWithoutAnErrorOrALaterDeadline(t *testing.T) {
-	log := servicetest.NewLog()
-	config := newConfig(log)
-	var firstDeadlines sync.Map
-	var hasRecovered atomic.Bool
-	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
-		if first, _ := firstDeadlines.LoadOrStore(request.RequestID, deadline); !deadline.Equal(first.(time.Time)) {
-			t.Errorf("attempt %d of %s has the deadline %v, expected %v", request.AttemptNumber, request.RequestID, deadline, first)
-		}
-		// Like the forwarder, it refuses the successor of a refused append.
-		if request.After == "" && request.AttemptNumber > 3 {
-			hasRecovered.Store(true)
-		}
-		if hasRecovered.Load() {
-			log.Append(request, deadline, callback)
-		} else {
-			callback(event.Receipt{}, problem.Overloaded)
-		}
-	})
-	conn := dialNewServer(t, config).sendBatch(testBatch{}, "a").sendBatch(testBatch{sequence: 1}, "b")
-	conn.expectOffset(0)
-	conn.expectOffset(1)
-	requireValues(t, log, "a", "b")
-}
-
 func TestRetryDelayOfARefusalThrottlesTheProducerOnce(t *testing.T) {
 	log := servicetest.NewLog()
 	config := newConfig(log)
 	var hasRefused atomic.Bool
 	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		if !request.WaitsForCapacity {
+			t.Error("the append does not wait for capacity")
+		}
 		if hasRefused.Swap(true) {
 			log.Append(request, deadline, callback)
 		} else {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-	"golang.org/x/sync/semaphore"
 
 	kafkaproducer "github.com/quorlog/quorlog/internal/api/kafka/producer"
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
@@ -161,7 +160,7 @@ func TestInvalidBatchDoesNotMakeAnEarlierFailureFinal(t *testing.T) {
 			callbacks = append(callbacks, callback)
 		})
 		config.Registry = metrics.NewRegistry()
-		c := &connection{server: newServer(config), splitWindow: semaphore.NewWeighted(splitWindowBytes)}
+		c := &connection{server: newServer(config), splitWindow: newWindow(splitWindowBytes)}
 		c.memory.reservation = config.Backend.Resources.ClientMemory.NewReservation(nil)
 		t.Cleanup(c.memory.reservation.Release)
 		var responders []respondFunc

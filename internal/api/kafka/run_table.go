@@ -22,7 +22,6 @@ type runKey struct {
 // runOwner owns one state machine, which the receiver, the responder and the callbacks of appends reach only through applyStep.
 type runOwner struct {
 	kafkaproducer.Identity
-	retries retryQueue
 
 	mutex   sync.Mutex
 	machine kafkaproducer.Run

@@ -59,6 +59,8 @@ type server struct {
 	storedEnds *lru.Cache[string, kafkastate.Sequence]
 	// comparisonMemory covers the reads of compareResends. It is apart from ClientMemory, which the batches that wait for those reads can fill.
 	comparisonMemory *budget.Budget
+	// bulkWindow makes the connections with a backlog wait, before the append path refuses them for lack of memory.
+	bulkWindow window
 }
 
 func newServer(config Config) *server {
@@ -67,6 +69,7 @@ func newServer(config Config) *server {
 	s.bypassVerdicts, _ = lru.New[routingKey, bypassVerdict](maxTrackedClients)
 	s.storedEnds, _ = lru.New[string, kafkastate.Sequence](maxStoredEnds)
 	s.comparisonMemory = &budget.Budget{Limit: config.Backend.Resources.ClientMemory.Limit / comparisonMemoryDivisor, Granularity: budget.UnreservedBytes, EvictionAge: overloadTimeout}
+	s.bulkWindow = newWindow(config.Backend.Resources.ClientMemory.Limit / bulkWindowDivisor)
 	s.topology.inspectBroker = config.InspectBroker
 	s.Losses, s.SharedKeys = cmp.Or(s.Losses, new(LossReport)), cmp.Or(s.SharedKeys, new(SharedKeyDetector))
 	s.refusalLog.logger, s.refusalLog.byKind = config.Logger, map[[2]string]*refusalLogState{}

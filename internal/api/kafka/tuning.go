@@ -42,8 +42,7 @@ const (
 	maxStoredEnds = maxPartitionsPerConnection
 	// appendOverheadBytes is charged for each batch and each append, beyond its payload.
 	appendOverheadBytes = 512
-	// splitWindowBytes bounds the unanswered appends of a connection's split batches. With their overhead, it stays within
-	// the default window of a client in package admission.
+	// splitWindowBytes bounds the unanswered appends of a connection's split batches.
 	splitWindowBytes = 2 << 20
 	// maxOverlapRounds bounds the rounds of maxConcurrentCalls lookups in checkOverlap for one Produce. They count against the
 	// deadline of its appends, and kafkajs stores records twice if only some batches of a request miss that.

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """Steps: kcat uploads 3 MB with its default settings. The gateway's link to the voters has 2 Mbit/s, so it needs 12 s for the batches in flight.
-Expected: kcat finishes within 40 s. Instead the batches time out, and each resend waits behind the earlier copies.
+Expected: kcat finishes within 40 s. If the batches timed out after 5 s, each resend would wait behind the earlier copies.
 Control: kcat has at most two batches of 100 kB in flight."""
 import base64
 import os
