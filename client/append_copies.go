@@ -10,8 +10,8 @@ var errSessionReplaced = fmt.Errorf("%w: the server was silent or slow, and the 
 
 // appendCopies combines the results of all copies of one append. Its owner serializes the calls.
 type appendCopies struct {
-	// lastNumber counts the copies, and unansweredCount those without a result.
-	lastNumber, unansweredCount int
+	// lastNumber counts the attempts, sentCount those that had a session, and unansweredCount those without a result.
+	lastNumber, sentCount, unansweredCount int
 	// isAwaited is true while the last copy is unanswered on a session that is not replaced.
 	isAwaited bool
 	// err is what ended the wait for the last copy.
@@ -22,12 +22,17 @@ type appendCopies struct {
 	receipt          Receipt
 }
 
-// startCopy returns the number of a new copy, and counts it in counts.
-func (c *appendCopies) startCopy(counts *counters) (number int) {
-	if c.unansweredCount > 0 {
+// startCopy returns the number of a new copy. If that hasSession, it counts it in counts.
+func (c *appendCopies) startCopy(counts *counters, hasSession bool) (number int) {
+	switch {
+	case !hasSession:
+	case c.unansweredCount > 0:
 		counts.hedges.Add(1)
-	} else if c.lastNumber > 0 {
+	case c.lastNumber > 0:
 		counts.retries.Add(1)
+	}
+	if hasSession {
+		c.sentCount++
 	}
 	c.lastNumber++
 	c.unansweredCount++

@@ -33,8 +33,8 @@ func TestCopiesCombineToOneOutcome(t *testing.T) {
 	} {
 		var copies appendCopies
 		var counts counters
-		copies.recordResult(copies.startCopy(&counts), Receipt{}, errSessionReplaced, true)
-		copies.startCopy(&counts)
+		copies.recordResult(copies.startCopy(&counts, true), Receipt{}, errSessionReplaced, true)
+		copies.startCopy(&counts, true)
 		for _, received := range testCase.results {
 			copies.recordResult(received.number, Receipt{Count: 1, Duplicate: received.isDuplicate}, received.err, true)
 		}

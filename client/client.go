@@ -19,6 +19,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
@@ -78,14 +80,15 @@ type Client struct {
 	servers  *serverSet
 	sessions *sessionPool
 	view     view
-	// The budgets are separate, because followers answer queries while appends lack a quorum.
-	appendRetries, queryRetries *retryBudget
+	sender   *sender
+	// queueCapacity bounds the bytes of the unfinished calls of Append. Each Producer has its own bound.
+	queueCapacity *semaphore.Weighted
+	// queryRetries is separate from the sender's budget, because followers answer queries while appends lack a quorum.
+	queryRetries *retryBudget
 
 	// trustsOffsets is true if Config has a ClusterID or AllowUnpinnedReads.
 	trustsOffsets          bool
 	completesArrivingPages bool
-
-	sharedTimeout sharedTimeout
 }
 
 // New validates config and returns a Client, which connects on first use.
@@ -106,7 +109,8 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, DefaultSilenceTimeout)
-	client := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), failFast: config.FailFast, appendRetries: newRetryBudget(), queryRetries: newRetryBudget()}
+	client := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), failFast: config.FailFast, queryRetries: newRetryBudget()}
+	client.sender, client.queueCapacity = newSender(client), semaphore.NewWeighted(maxQueuedBytes)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.servers = newServerSet(client.ctx, config)
 	client.servers.identity.Client = loaded
@@ -122,6 +126,7 @@ func New(config Config) (*Client, error) {
 // Close closes all connections. Calls in progress and later calls fail with [ErrClosed], so
 // flush producers first. It always returns nil.
 func (c *Client) Close() error {
+	c.sender.close()
 	c.cancel()
 	return nil
 }

@@ -19,6 +19,8 @@ import (
 // probably has wrong addresses, whereas one that has is probably seeing a restart.
 var errNeverConnected = errors.New("check the server addresses and that the cluster is running")
 
+var errNoHandshake = fmt.Errorf("%w: no handshake completed", ErrUnreachable)
+
 var errFollower = errors.New("is a follower; appends need the address of a running gateway or voter")
 
 // dialServer connects to address, whether or not that member has joined a cluster.
@@ -265,5 +267,5 @@ func (s *serverSet) attemptConnection(ctx context.Context, address string, open 
 }
 
 func newConnectTimeoutError(ctx context.Context) error {
-	return fmt.Errorf("%w: no handshake completed: %w", ErrUnreachable, ctx.Err())
+	return fmt.Errorf("%w: %w", errNoHandshake, ctx.Err())
 }

@@ -73,11 +73,6 @@ func (e *unknownOutcomeError) Is(target error) bool {
 	return errors.Is(e.cause, target)
 }
 
-// finalError is an error that is not retried, whatever its code.
-type finalError struct{ error }
-
-func (e finalError) Unwrap() error { return e.error }
-
 // isRefusal reports whether err, the result of a sent attempt, proves that it is never stored.
 func isRefusal(err error) bool {
 	answer, isAnswer := errors.AsType[*problem.Error](err)
@@ -91,8 +86,5 @@ func isServerFailure(err error) bool {
 
 // isRetryable adds overload, which is first retried on the same connection: reconnecting would add load.
 func isRetryable(err error) bool {
-	if _, isFinal := errors.AsType[finalError](err); isFinal {
-		return false
-	}
 	return isServerFailure(err) && !errors.Is(err, errNeverConnected) || errors.Is(err, ErrOverloaded)
 }

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
@@ -20,7 +18,6 @@ type sessionPool struct {
 	servers          *serverSet
 	view             *view
 	appendSession    atomic.Pointer[session]
-	connecting       singleflight.Group
 	idleReadSessions chan *session
 
 	// mutex guards the remaining fields, and the stores to appendSession.
@@ -42,22 +39,8 @@ func (p *sessionPool) loadAppendSession() *session {
 	return nil
 }
 
-func (p *sessionPool) getAppendSession(ctx context.Context) (*session, error) {
-	if current := p.loadAppendSession(); current != nil {
-		return current, nil
-	}
-	// The attempt outlives ctx, because other callers share it.
-	results := p.connecting.DoChan("", func() (any, error) { return p.openAppendSession() })
-	select {
-	case result := <-results:
-		return result.Val.(*session), result.Err
-	case <-ctx.Done():
-		return nil, newConnectTimeoutError(ctx)
-	}
-}
-
 // openAppendSession returns a verified session. If the server refuses the verification as it would
-// an append, its session stays in the pool unverified, so that a retry costs no handshake.
+// an append, its session stays in the pool unverified, so that a retry costs no handshake. Only the sender calls it.
 func (p *sessionPool) openAppendSession() (*session, error) {
 	var refusal error
 	verify := func(ctx context.Context, opened *session) error {

@@ -3,13 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
@@ -30,41 +28,17 @@ type ProducerConfig struct {
 // the producer. Later appends that were already sent still report their true result; the others
 // fail with [ErrProducerFailed]. To resume, repeat the appends from the failed one on a new Producer.
 type Producer struct {
-	client *Client
-	// ctx ends when the producer or its client is closed.
-	ctx             context.Context
-	cancel          context.CancelFunc
+	sender          *sender
 	maxPendingBytes int64
 	capacity        *semaphore.Weighted
-	// wake tells the sending goroutine that the queue changed.
-	wake notify.Signal
 
-	mutex         sync.Mutex
+	// The sender's mutex guards the remaining fields.
+	stream        appendStream
 	lastRequestID string
-	// nextPosition is the position of the next append, with the SettledCount that receipts have proven.
-	nextPosition chain.Position
-	// queue holds the appends that have not been passed to their callback, in order.
-	queue []*pendingAppend
-	// sendIndex is at most the index in queue of the first append in stateWaiting.
-	// Those before it that are in stateSent are on session, which is that of the latest attempt.
-	sendIndex int
-	session   *session
-	// deadline is when retries stop. It is postponed whenever the first append succeeds.
-	deadline time.Time
-	delays   retrySchedule
-	// retryTime, unless zero, is the time before which nothing is sent.
-	retryTime time.Time
-	// needsBudget is true if the next retry waits for the client's retry budget after retryTime.
-	needsBudget bool
-	// lacksQuorum is true from ErrNoQuorum to the next receipt. Meanwhile only the first append is sent.
-	lacksQuorum bool
-	// isFirstOverloaded has the same effect, from an ErrOverloaded of the first append to the next receipt. Its
-	// successors cannot be stored without it, and resending them each time would overload the leader.
-	isFirstOverloaded bool
-	// failure is the error of the append that stopped the producer.
-	failure error
-	// isRunning is true while the sending goroutine exists, which it does only while it has work.
-	isRunning bool
+	// results holds the finished appends that await their callbacks, in order.
+	results []*pendingAppend
+	// isReporting is true while the goroutine that runs the callbacks exists.
+	isReporting bool
 	// newest is the last accepted append, until its callback has returned.
 	newest *pendingAppend
 }
@@ -74,15 +48,9 @@ func (c *Client) NewProducer(config ProducerConfig) *Producer {
 	if config.MaxPendingBytes <= 0 {
 		config.MaxPendingBytes = DefaultMaxPendingBytes
 	}
-	producer := &Producer{
-		client:          c,
-		maxPendingBytes: int64(config.MaxPendingBytes),
-		capacity:        semaphore.NewWeighted(int64(config.MaxPendingBytes)),
-		wake:            notify.NewSignal(),
-		lastRequestID:   config.AfterAny,
-		nextPosition:    chain.Position{ChainID: chain.NewID()},
-	}
-	producer.ctx, producer.cancel = context.WithCancel(c.ctx)
+	maxPendingBytes := int64(config.MaxPendingBytes)
+	producer := &Producer{sender: c.sender, maxPendingBytes: maxPendingBytes, capacity: semaphore.NewWeighted(maxPendingBytes), lastRequestID: config.AfterAny}
+	producer.stream = appendStream{producer: producer, nextPosition: chain.Position{ChainID: chain.NewID()}}
 	return producer
 }
 
@@ -101,54 +69,76 @@ func (p *Producer) Append(ctx context.Context, requestID string, callback func(R
 	if err := p.capacity.Acquire(ctx, pending.cost); err != nil {
 		return newAppendError(requestID, false, err)
 	}
-	if err := p.enqueueAppend(pending); err != nil {
+	p.sender.runForCaller(func(now time.Time) { err = p.addAppendLocked(pending, now) })
+	if err != nil {
 		p.capacity.Release(pending.cost)
 		return newAppendError(requestID, false, err)
 	}
 	return nil
 }
 
-func (p *Producer) enqueueAppend(pending *pendingAppend) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if err := p.getStopReasonLocked(); err != nil {
-		return err
-	}
-	if pending.request.RequestID == p.lastRequestID {
+func (p *Producer) addAppendLocked(pending *pendingAppend, now time.Time) error {
+	stream := &p.stream
+	switch {
+	case stream.isClosed || p.sender.isClosed:
+		return ErrClosed
+	case stream.failure != nil:
+		return stream.describeFailure()
+	case pending.request.RequestID == p.lastRequestID:
 		return fmt.Errorf("%w: the request ID repeats that of the preceding append; use a new ID for each append", ErrInvalidRequest)
 	}
-	pending.request.After, p.lastRequestID = p.lastRequestID, pending.request.RequestID
-	pending.position = p.nextPosition
-	p.nextPosition.Sequence++
-	if len(p.queue) == 0 {
-		p.deadline = time.Now().Add(p.client.timeout)
+	pending.request.After, p.lastRequestID, p.newest = p.lastRequestID, pending.request.RequestID, pending
+	if len(stream.queue) == 0 {
+		stream.startTime, stream.deadline, stream.retryTime = now, now.Add(p.sender.client.timeout), time.Time{}
 	}
-	p.queue, p.newest = append(p.queue, pending), pending
-	if p.isRunning {
-		p.wake.Notify()
-	} else {
-		p.isRunning = true
-		go p.runSender()
-	}
+	p.sender.addAppendLocked(stream, pending, now)
 	return nil
 }
 
-// getStopReasonLocked returns nil while the producer may send.
-func (p *Producer) getStopReasonLocked() error {
-	switch {
-	case p.ctx.Err() != nil:
-		return ErrClosed
-	case p.failure != nil:
-		// The failure is not wrapped, because its outcome belongs to another append.
-		return fmt.Errorf("%w: %s", ErrProducerFailed, p.failure.Error())
+func (p *Producer) addResultLocked(finished *pendingAppend) {
+	p.results = append(p.results, finished)
+	if !p.isReporting {
+		p.isReporting = true
+		go p.reportResults()
 	}
-	return nil
+}
+
+// reportResults runs the callbacks, so that a slow one delays no reply.
+func (p *Producer) reportResults() {
+	for results := p.takeResults(nil); len(results) > 0; results = p.takeResults(results) {
+		var cost int64
+		for _, finished := range results {
+			p.sender.client.view.observeReceipt(finished.request.RequestID, finished.receipt)
+			if finished.callback != nil {
+				finished.callback(finished.receipt, finished.err)
+			}
+			cost += finished.cost
+		}
+		p.capacity.Release(cost)
+	}
+}
+
+// takeResults tells Flush about the appends in reported. If it returns none, the calling goroutine must end.
+func (p *Producer) takeResults(reported []*pendingAppend) (results []*pendingAppend) {
+	p.sender.mutex.Lock()
+	defer p.sender.mutex.Unlock()
+	for _, finished := range reported {
+		if finished.reported != nil {
+			close(finished.reported)
+		}
+		if finished == p.newest {
+			p.newest = nil
+		}
+	}
+	clear(reported)
+	results, p.results, p.isReporting = p.results, reported[:0], len(p.results) > 0
+	return results
 }
 
 // Flush waits until the callbacks of all earlier Append calls have returned. It returns the
 // error that stopped the producer, if any. If ctx ends first, the appends continue.
 func (p *Producer) Flush(ctx context.Context) error {
-	p.mutex.Lock()
+	p.sender.mutex.Lock()
 	var reported chan struct{}
 	if p.newest != nil {
 		if p.newest.reported == nil {
@@ -156,7 +146,7 @@ func (p *Producer) Flush(ctx context.Context) error {
 		}
 		reported = p.newest.reported
 	}
-	p.mutex.Unlock()
+	p.sender.mutex.Unlock()
 	if reported != nil {
 		select {
 		case <-reported:
@@ -164,15 +154,18 @@ func (p *Producer) Flush(ctx context.Context) error {
 			return fmt.Errorf("%w: appends are still pending: %w", ErrOutcomeUnknown, ctx.Err())
 		}
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.failure
+	p.sender.mutex.Lock()
+	defer p.sender.mutex.Unlock()
+	return p.stream.failure
 }
 
 // Close flushes until ctx ends, and then fails the remaining appends with [ErrClosed]. All
 // callbacks have returned when it does. It returns nil only if every accepted append is stored.
 func (p *Producer) Close(ctx context.Context) error {
 	_ = p.Flush(ctx) // The second Flush reports the result.
-	p.cancel()
+	p.sender.runForCaller(func(now time.Time) {
+		p.stream.isClosed = true
+		p.sender.updateStreamLocked(&p.stream, now)
+	})
 	return p.Flush(context.WithoutCancel(ctx))
 }

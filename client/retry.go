@@ -32,13 +32,17 @@ func (b *retrySchedule) scheduleRetry(deadline time.Time, lastError error) (time
 	if errors.Is(lastError, errSessionReplaced) && time.Until(deadline) > 0 {
 		return time.Now(), nil // Another server has just answered.
 	}
-	// A stated delay never ends the call early, because its caller might then retry even sooner.
-	statedDelay := min(backoff.AddJitter(problem.GetRetryDelay(lastError), rand.Float64()), (time.Until(deadline)-minAttemptDuration)/2)
-	retryTime := time.Now().Add(max(b.takeDelay(), statedDelay))
+	retryTime := b.takeRetryTime(deadline, lastError)
 	if deadline.Sub(retryTime) < minAttemptDuration {
 		return time.Time{}, addStopReason(lastError, context.DeadlineExceeded)
 	}
 	return retryTime, nil
+}
+
+// takeRetryTime follows a delay that lastError states. That never ends the call early, because its caller might then retry even sooner.
+func (b *retrySchedule) takeRetryTime(deadline time.Time, lastError error) time.Time {
+	statedDelay := min(backoff.AddJitter(problem.GetRetryDelay(lastError), rand.Float64()), (time.Until(deadline)-minAttemptDuration)/2)
+	return time.Now().Add(max(b.takeDelay(), statedDelay))
 }
 
 func addStopReason(lastError, reason error) error {
@@ -52,18 +56,14 @@ func addStopReason(lastError, reason error) error {
 }
 
 // getAttemptTimeout returns the timeout to send, so that the server's answer, which states the
-// cause and the outcome, arrives before deadline.
-func getAttemptTimeout(deadline time.Time) time.Duration {
-	remaining := time.Until(deadline)
+// cause and the outcome, arrives within remaining.
+func getAttemptTimeout(remaining time.Duration) time.Duration {
 	return min(max(remaining-maxReplyMargin, remaining/2, time.Millisecond), service.DefaultTimeout)
 }
 
 func (c *Client) applyTimeout(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return ctx, func() {}
-	}
-	if wait == 0 {
-		return c.sharedTimeout.deriveContext(ctx, c.timeout)
 	}
 	return context.WithTimeout(ctx, c.timeout+wait)
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// retryBudget is shared by the calls of one Client. A call that a server has turned down receives
+// retryBudget is shared by the reads and lookups of one Client. A call that a server has turned down receives
 // from one of the two channels before it retries.
 type retryBudget struct {
 	earned chan struct{}

@@ -32,6 +32,8 @@ type pendingCall struct {
 	timeout time.Duration
 	// deadline is zero until a ping has proven that the request arrived.
 	deadline time.Time
+	// endPosition is the session's sentPosition after the request.
+	endPosition int64
 }
 
 // session multiplexes requests on one connection.
@@ -52,6 +54,10 @@ type session struct {
 	// isLeaderVerified is set by verifyLeader. Until then the session carries no append or lookup.
 	isLeaderVerified atomic.Bool
 	stall            stallDetector
+	// sentPosition sums the sizes of the requests, and confirmedPosition those through the last answered one. Stores need the mutex.
+	sentPosition, confirmedPosition atomic.Int64
+	// blockedSender, unless nil, has found its window full.
+	blockedSender atomic.Pointer[sender]
 
 	mutex         sync.Mutex
 	lastID        clientproto.CorrelationID
@@ -86,22 +92,36 @@ func startSession(ctx context.Context, address string, conn *transport.Conn, sil
 	return s
 }
 
-// startCall sends request without blocking. After an error, no byte of it has left the process
-// and handler is not called.
+// startCall is queueCall followed by flushCalls.
 func (s *session) startCall(request *clientproto.Request, handler replyHandler) error {
+	defer s.flushCalls()
+	return s.queueCall(request, handler)
+}
+
+// queueCall does not block. After an error, no byte of request has left the process and handler is not called.
+func (s *session) queueCall(request *clientproto.Request, handler replyHandler) error {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.isAbandoned {
-		s.mutex.Unlock()
 		return errSessionReplaced
 	}
 	if len(s.calls) == 0 && s.failure == nil {
 		s.startWatchdogLocked()
 	}
-	err := s.queueLocked(request)
-	if err == nil {
-		s.calls[request.ID] = pendingCall{handler: handler, kind: request.Kind, timeout: request.Timeout + request.Read.Wait}
-		s.peakCallCount = max(s.peakCallCount, len(s.calls))
+	if err := s.queueLocked(request); err != nil {
+		return err
 	}
+	s.calls[request.ID] = pendingCall{handler: handler, kind: request.Kind, timeout: request.Timeout + request.Read.Wait, endPosition: s.sentPosition.Load()}
+	s.peakCallCount = max(s.peakCallCount, len(s.calls))
+	return nil
+}
+
+// flushCalls writes a single call at once, and lets many share a write. It does nothing on a nil session.
+func (s *session) flushCalls() {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
 	isPipelined := len(s.calls) > 1
 	isCoalesced := len(s.calls) >= minCoalescedCallCount && s.conn.QueuedBytes() < maxCoalescedBytes
 	if isCoalesced && !s.isFlushScheduled {
@@ -114,7 +134,23 @@ func (s *session) startCall(request *clientproto.Request, handler replyHandler) 
 	} else if !isCoalesced {
 		s.conn.FlushAsync()
 	}
-	return err
+}
+
+// countUnconfirmedBytes counts the requests after the last one that the server has answered. Earlier
+// ones have reached it, so an append that the leader defers for its predecessor blocks no other.
+func (s *session) countUnconfirmedBytes() int64 {
+	return s.sentPosition.Load() - s.confirmedPosition.Load()
+}
+
+func (s *session) confirmPositionLocked(position int64) {
+	s.confirmedPosition.Store(max(s.confirmedPosition.Load(), position))
+}
+
+// resumeSender is the replyHandler of pings.
+func (s *session) resumeSender(clientproto.Reply, error) {
+	if blocked := s.blockedSender.Swap(nil); blocked != nil {
+		blocked.resume()
+	}
 }
 
 func (s *session) flushCoalescedRequests() {
@@ -139,6 +175,7 @@ func (s *session) queueLocked(request *clientproto.Request) error {
 	} else if err != nil {
 		s.failLocked(err)
 	}
+	s.sentPosition.Add(int64(len(payload)))
 	return s.failure
 }
 
@@ -158,7 +195,7 @@ func (s *session) roundTripWithTransfer(ctx, transferCtx context.Context, reques
 	}
 	results := make(chan result, 2) // The handler may also get errSessionReplaced.
 	deadline, _ := ctx.Deadline()
-	request.Timeout = min(getAttemptTimeout(deadline.Add(-request.Read.Wait)), cmp.Or(request.Timeout, service.DefaultTimeout))
+	request.Timeout = min(getAttemptTimeout(time.Until(deadline)-request.Read.Wait), cmp.Or(request.Timeout, service.DefaultTimeout))
 	var startBytes uint64
 	if transferCtx != ctx {
 		startBytes = s.conn.GetStreamProgress().ReceivedBytes
@@ -216,27 +253,26 @@ func (s *session) receiveReplies() error {
 		if err != nil {
 			return err
 		}
-		if handler != nil {
-			s.watchdog.isInHandler.Store(true)
-			handler(reply, reply.Err())
-			s.watchdog.isInHandler.Store(false)
-		}
+		s.watchdog.isInHandler.Store(true)
+		handler(reply, reply.Err())
+		s.watchdog.isInHandler.Store(false)
 	}
 }
 
-// takeHandler returns nil for the reply to a ping.
 func (s *session) takeHandler(reply *clientproto.Reply) (replyHandler, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if reply.ID == s.watchdog.pingID {
 		s.watchdog.isReportedSlow = errors.Is(reply.Err(), ErrLagging)
-		return nil, s.finishPingLocked()
+		s.confirmPositionLocked(s.watchdog.pingPosition)
+		return s.resumeSender, s.finishPingLocked()
 	}
 	call, exists := s.calls[reply.ID]
 	if !exists || !reply.Answers(call.kind) {
 		return nil, fmt.Errorf("unexpected reply of kind %d with correlation ID %d", reply.Kind, reply.ID)
 	}
 	s.watchdog.recordReply(clock.Now())
+	s.confirmPositionLocked(call.endPosition)
 	if call.kind == clientproto.KindTail && reply.Kind == clientproto.KindPage {
 		call.deadline = time.Time{}
 		s.calls[reply.ID] = call

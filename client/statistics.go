@@ -19,7 +19,6 @@ type Statistics struct {
 
 type counters struct {
 	hedges, moves, retries, dials atomic.Int64
-	attempts                      attemptLimit
 }
 
 // GetStatistics does not block, and also works after [Client.Close].

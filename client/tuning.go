@@ -145,10 +145,15 @@ const (
 // retryDelays follow the first retry, which is immediate.
 var retryDelays = backoff.Policy{Min: minRetryDelay, Max: maxRetryDelay}
 
-// Many concurrent appends. journal/client-append-cost.md has the measurements.
+// Many concurrent appends. journal/client-sender.md and journal/client-append-cost.md have the measurements.
 const (
-	// maxTimeoutGroups bounds the live timers of a sharedTimeout, and its error at 0.1% of the timeout.
-	maxTimeoutGroups = 1000
+	// maxQueuedBytes bounds the unfinished calls of Append.
+	maxQueuedBytes = 64 << 20
+	// maxWindowBytes and the largest append fit a connection's send queue. minWindowBytes take 130 ms at 1 Mbit/s.
+	minWindowBytes = 16 << 10
+	maxWindowBytes = 24 << 20
+	// maxUnusedStreams bounds the memory that stays after a burst of calls.
+	maxUnusedStreams = 256
 	// From minCoalescedCallCount outstanding calls, requests wait up to coalescingDelay to share a write
 	// of maxCoalescedBytes. At a latency of 4 ms, that takes 32,000 appends a second on one session.
 	minCoalescedCallCount = 128

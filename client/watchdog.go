@@ -29,6 +29,8 @@ type watchdog struct {
 	checkAt     clock.Instant
 	// pingID is 0 while no ping is outstanding.
 	pingID clientproto.CorrelationID
+	// pingPosition is that ping's pendingCall.endPosition.
+	pingPosition int64
 	// pingEndPosition is an upper bound of the length of the outgoing stream through the outstanding ping.
 	pingEndPosition uint64
 	// pingStartBytes is the sum of the stream's acknowledged and received bytes when that ping was queued.
@@ -121,7 +123,7 @@ func (s *session) queuePingLocked(now clock.Instant) {
 
 func (s *session) enqueuePingLocked() (progress transport.StreamProgress) {
 	if s.queueLocked(&clientproto.Request{Kind: clientproto.KindPing}) == nil {
-		s.watchdog.pingID = s.lastID
+		s.watchdog.pingID, s.watchdog.pingPosition = s.lastID, s.sentPosition.Load()
 	}
 	progress, s.watchdog.pingEndPosition = s.measureStream()
 	return progress

@@ -1,0 +1,323 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+)
+
+// sender sends all appends of a Client, one from each stream in turn. It encodes an append only when the window
+// has room for it, so one whose caller has gone costs nothing further. It has no goroutine: whichever goroutine
+// brings an append, a result or a timer does the work that follows. See journal/client-sender.md.
+type sender struct {
+	client *Client
+	// callerMutex precedes mutex on the application's goroutines. A reply then waits for one of them, and not for thousands.
+	callerMutex sync.Mutex
+
+	mutex sync.Mutex
+	// A stream with an append to send is in one of these lists.
+	readyCalls, readyProducers, delayed, awaitingBudget streamList
+	isProducerNext                                      bool
+	// unusedStreams are those of ended calls. Their timers stay set for the next calls.
+	unusedStreams []*appendStream
+	window        sendWindow
+	// abandonmentAge is how long the last call that ended by its deadline or its context had lasted.
+	abandonmentAge time.Duration
+	// retryCount is the budget's balance. Beyond it, one retry may start at nextRetryTime.
+	retryCount             int
+	nextRetryTime          time.Time
+	isConnecting, isClosed bool
+}
+
+func newSender(client *Client) *sender {
+	return &sender{client: client, window: sendWindow{maxWindowBytes}, retryCount: maxRetryBurst}
+}
+
+// run calls change under the mutex, and then sends what is due.
+func (s *sender) run(change func(now time.Time)) {
+	s.mutex.Lock()
+	s.runAndUnlock(nil, change)
+}
+
+// runForCaller is run for goroutines of which there may be thousands.
+func (s *sender) runForCaller(change func(now time.Time)) {
+	s.callerMutex.Lock()
+	s.mutex.Lock()
+	s.callerMutex.Unlock()
+	s.runAndUnlock(nil, change)
+}
+
+// runAndUnlock sends on current, or on the pool's session if that is nil.
+func (s *sender) runAndUnlock(current *session, change func(now time.Time)) {
+	now := time.Now()
+	change(now)
+	used := s.sendDueLocked(current, now)
+	s.mutex.Unlock()
+	used.flushCalls()
+}
+
+// resume sends what has become due by a timer or by the reply to a ping.
+func (s *sender) resume() { s.run(func(time.Time) {}) }
+
+// addCallLocked gives pending a stream of its own.
+func (s *sender) addCallLocked(ctx context.Context, pending *pendingAppend, deadline, now time.Time) {
+	var stream *appendStream
+	if last := len(s.unusedStreams) - 1; last >= 0 {
+		stream, s.unusedStreams = s.unusedStreams[last], s.unusedStreams[:last]
+	} else {
+		stream = new(appendStream)
+	}
+	_, stream.hasContextDeadline = ctx.Deadline()
+	stream.ctx, stream.startTime, stream.deadline = ctx, now, deadline
+	s.addAppendLocked(stream, pending, now)
+}
+
+func (s *sender) addAppendLocked(stream *appendStream, pending *pendingAppend, now time.Time) {
+	pending.stream, pending.position = stream, stream.nextPosition
+	stream.nextPosition.Sequence++
+	stream.queue = append(stream.queue, pending)
+	s.updateStreamLocked(stream, now)
+}
+
+// updateStreamLocked follows every change of stream. It reports the finished appends, and selects the stream's list and timer.
+func (s *sender) updateStreamLocked(stream *appendStream, now time.Time) {
+	stream.isClosed = stream.isClosed || s.isClosed
+	for len(stream.queue) > 0 && s.finishFirstLocked(stream, now) {
+		s.reportFirstLocked(stream, now)
+	}
+	var target *streamList
+	wakeTime := stream.deadline
+	switch {
+	case stream.sendIndex >= stream.countSendable():
+	case now.Before(stream.retryTime):
+		target, wakeTime = &s.delayed, stream.retryTime
+	case stream.needsBudget:
+		target = &s.awaitingBudget
+	case stream.producer != nil:
+		target = &s.readyProducers
+	default:
+		target = &s.readyCalls
+	}
+	if stream.moveTo(target); len(stream.queue) > 0 && wakeTime.After(now) && (target == &s.delayed || !stream.hasContextDeadline) {
+		s.setTimerLocked(stream, wakeTime, now)
+	}
+}
+
+func (s *sender) setTimerLocked(stream *appendStream, wakeTime, now time.Time) {
+	if !stream.timerTime.IsZero() && !wakeTime.Before(stream.timerTime) {
+		return
+	}
+	stream.timerTime = wakeTime
+	if stream.timer != nil {
+		stream.timer.Reset(wakeTime.Sub(now))
+		return
+	}
+	stream.timer = time.AfterFunc(wakeTime.Sub(now), func() {
+		s.runForCaller(func(now time.Time) {
+			stream.timerTime = time.Time{}
+			s.updateStreamLocked(stream, now)
+		})
+	})
+}
+
+// finishFirstLocked reports whether the first append of stream is finished, and finishes it if it must stop.
+func (s *sender) finishFirstLocked(stream *appendStream, now time.Time) (isFinished bool) {
+	first := stream.queue[0]
+	if first.state == stateFinished {
+		return true
+	}
+	reason := stream.findStopReason(now)
+	if reason == nil {
+		return false
+	}
+	if stream.producer == nil {
+		s.abandonmentAge = now.Sub(stream.startTime)
+	}
+	if first.state == stateSent && !stream.isClosed {
+		s.window.recordAbandonment(first.request.Size(), first.session.countUnconfirmedBytes())
+	}
+	switch {
+	case stream.isClosed || stream.failure != nil:
+		first.finish(reason)
+	case first.err == nil && first.state == stateWaiting && s.isConnecting:
+		first.finish(addStopReason(errNoHandshake, reason))
+	default:
+		first.finish(addStopReason(first.err, reason))
+	}
+	return true
+}
+
+// reportFirstLocked removes the first append, which is finished, and passes it to its owner.
+func (s *sender) reportFirstLocked(stream *appendStream, now time.Time) {
+	first := stream.queue[0]
+	stream.queue[0] = nil
+	if stream.producer != nil {
+		if stream.failure == nil {
+			stream.failure = first.err
+		}
+		stream.queue, stream.sendIndex = stream.queue[1:], max(stream.sendIndex-1, 0)
+		stream.startTime, stream.deadline, stream.delays = now, now.Add(s.client.timeout), retrySchedule{}
+		stream.producer.addResultLocked(first)
+		return
+	}
+	stream.moveTo(nil)
+	*stream = appendStream{queue: stream.queue[:0], timer: stream.timer, timerTime: stream.timerTime}
+	if len(s.unusedStreams) < maxUnusedStreams {
+		s.unusedStreams = append(s.unusedStreams, stream)
+	} else if stream.timer != nil {
+		stream.timer.Stop()
+	}
+	first.finished <- struct{}{}
+}
+
+// selectStreamLocked returns nil if no stream is ready. It takes calls in the order of their arrival, unless the
+// oldest has waited about as long as callers do. In a backlog, every call would otherwise be sent just before its
+// caller leaves. The newest is then taken, until the oldest has ended or has shown that its caller waits longer.
+func (s *sender) selectStreamLocked(now time.Time) *appendStream {
+	oldest := s.readyCalls.first
+	s.isProducerNext = !s.isProducerNext
+	if oldest == nil || s.isProducerNext && s.readyProducers.first != nil {
+		return s.readyProducers.first
+	}
+	if age := now.Sub(oldest.startTime); age > s.abandonmentAge/2 && age/2 < s.abandonmentAge {
+		return s.readyCalls.last
+	}
+	return oldest
+}
+
+// sendDueLocked returns the session to flush, or nil.
+func (s *sender) sendDueLocked(current *session, now time.Time) (used *session) {
+	s.releaseRetriesLocked(now)
+	for s.readyCalls.first != nil || s.readyProducers.first != nil {
+		if current == nil {
+			used.flushCalls()
+			if current = s.client.sessions.loadAppendSession(); current == nil {
+				s.startConnectingLocked()
+				return nil
+			}
+		}
+		if current.countUnconfirmedBytes() >= s.window.byteCount {
+			current.blockedSender.Store(s)
+			break
+		}
+		stream := s.selectStreamLocked(now)
+		if s.updateStreamLocked(stream, now); stream.list != &s.readyCalls && stream.list != &s.readyProducers {
+			continue
+		}
+		if used = current; s.sendNextLocked(stream, current, nil, now) != nil {
+			current = nil
+		}
+	}
+	return used
+}
+
+// sendNextLocked sends one append of stream on current, or fails that attempt with connectError.
+func (s *sender) sendNextLocked(stream *appendStream, current *session, connectError error, now time.Time) (err error) {
+	stream.moveTo(nil)
+	pending := stream.takeWaitingAppend(current)
+	if pending == nil {
+		return nil // The result on the other session makes the stream ready again.
+	}
+	number, sentAt := pending.copies.startCopy(&s.client.servers.counters, current != nil), clock.FromTime(now)
+	if err = connectError; err == nil {
+		// A literal would put a second Request in this frame, and a goroutine that only appends would outgrow a stack of 4 KiB.
+		var request clientproto.Request
+		request.Kind, request.Timeout = clientproto.KindAppend, getAttemptTimeout(stream.deadline.Sub(now))
+		request.Append, request.ChainPosition = pending.request, pending.position
+		if stream.producer == nil {
+			// A Producer states neither, because the refusal of one append would waste all later ones.
+			request.SendTime, request.Append.AttemptNumber = sentAt, uint32(pending.copies.sentCount)
+		}
+		err = current.queueCall(&request, func(reply clientproto.Reply, err error) {
+			s.client.sessions.reportAppendResult(current, sentAt, err)
+			s.run(func(now time.Time) {
+				s.observeResultLocked(pending, current, clock.FromTime(now).Sub(sentAt), err)
+				s.recordResultLocked(pending, number, reply.Receipt, err, true, now)
+			})
+		})
+		s.client.sessions.reportError(current, err)
+	}
+	if err != nil {
+		s.recordResultLocked(pending, number, Receipt{}, err, false, now)
+	} else {
+		s.updateStreamLocked(stream, now)
+	}
+	return err
+}
+
+// observeResultLocked adjusts the window and the retry budget.
+func (s *sender) observeResultLocked(pending *pendingAppend, used *session, latency time.Duration, err error) {
+	if isServed(err) {
+		s.retryCount += retriesPerSuccess
+	}
+	switch {
+	case pending.state == stateFinished:
+	case err == nil:
+		s.window.recordReceipt(pending.request.Size(), latency, pending.stream.deadline.Sub(pending.stream.startTime))
+	case errors.Is(err, ErrOutcomeUnknown):
+		s.window.recordAbandonment(pending.request.Size(), used.countUnconfirmedBytes())
+	}
+}
+
+func (s *sender) recordResultLocked(pending *pendingAppend, number int, receipt Receipt, err error, isSent bool, now time.Time) {
+	if stream := pending.stream; pending.state != stateFinished {
+		pending.copies.recordResult(number, receipt, err, isSent)
+		stream.applyResult(pending, s.client.failFast)
+		s.updateStreamLocked(stream, now)
+	}
+}
+
+// releaseRetriesLocked spends the retry budget on the streams that wait for it.
+func (s *sender) releaseRetriesLocked(now time.Time) {
+	for stream := s.awaitingBudget.first; stream != nil; stream = s.awaitingBudget.first {
+		if s.retryCount > 0 {
+			s.retryCount--
+		} else if now.Before(s.nextRetryTime) {
+			break
+		} else {
+			s.nextRetryTime = now.Add(retryInterval)
+			time.AfterFunc(retryInterval, s.resume)
+		}
+		stream.needsBudget = false
+		if s.updateStreamLocked(stream, now); stream.list == nil {
+			s.retryCount++ // The stream has ended instead.
+		}
+	}
+	s.retryCount = min(s.retryCount, maxRetryBurst)
+}
+
+// startConnectingLocked opens a session for the ready streams. A failure is an attempt of each.
+func (s *sender) startConnectingLocked() {
+	if s.isConnecting {
+		return
+	}
+	s.isConnecting = true
+	go func() {
+		opened, err := s.client.sessions.openAppendSession()
+		s.mutex.Lock()
+		s.runAndUnlock(opened, func(now time.Time) {
+			s.isConnecting = false
+			if err != nil {
+				for _, stream := range s.readyProducers.appendStreams(s.readyCalls.appendStreams(nil)) {
+					_ = s.sendNextLocked(stream, nil, err, now) // It returns err.
+				}
+			}
+		})
+	}()
+}
+
+// close ends the streams that have an append to send. The others end when their sessions do.
+func (s *sender) close() {
+	s.runForCaller(func(now time.Time) {
+		s.isClosed = true
+		for _, list := range []*streamList{&s.readyCalls, &s.readyProducers, &s.delayed, &s.awaitingBudget} {
+			for list.first != nil {
+				s.updateStreamLocked(list.first, now)
+			}
+		}
+	})
+}
