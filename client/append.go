@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 // Repeating requestID with the same events stores nothing and returns the original offset.
 //
 // An error matches either [ErrRefused] or [ErrOutcomeUnknown]. Cancelling ctx stops the wait
-// and the retries, but does not withdraw an attempt that was sent.
+// and the retries, but does not withdraw an attempt that was sent. events must not change until Append returns.
 func (c *Client) Append(ctx context.Context, requestID string, events ...Event) (Receipt, error) {
 	return c.AppendAfterAny(ctx, requestID, "", events...)
 }
@@ -23,53 +22,51 @@ func (c *Client) Append(ctx context.Context, requestID string, events ...Event) 
 // precedes this append in the log. Otherwise it fails with [ErrPredecessorMissing]. Any events under
 // that ID suffice, even another writer's. To depend on your own, check the result of that append first, or use a [Producer].
 func (c *Client) AppendAfterAny(ctx context.Context, requestID, after string, events ...Event) (Receipt, error) {
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline {
-		deadline = time.Now().Add(c.timeout)
-	}
-	request, err := c.encodeWithinCapacity(ctx, deadline, requestID, after, events)
+	request, err := event.PrepareAppend(requestID, after, events)
 	if err != nil {
 		return Receipt{}, newAppendError(requestID, false, err)
 	}
-	defer c.queueCapacity.Release(int64(request.Size()))
-	pending := &pendingAppend{request: request, finished: finishedChannels.Get().(chan struct{})}
-	defer finishedChannels.Put(pending.finished)
-	c.sender.runForCaller(func(now time.Time) { c.sender.addCallLocked(ctx, pending, deadline, now) })
+	waiter := callWaiters.Get().(*callWaiter)
+	defer callWaiters.Put(waiter)
+	call := &appendCall{pending: pendingAppend{request: request, events: events, finished: waiter.finished}}
+	call.stream.ctx, call.stream.startTime, call.stream.queue = ctx, time.Now(), call.queue[:0]
+	var hasDeadline bool
+	var expired <-chan time.Time
+	if call.stream.deadline, hasDeadline = ctx.Deadline(); !hasDeadline {
+		call.stream.deadline, expired = call.stream.startTime.Add(c.timeout), waiter.timer.C
+		waiter.timer.Reset(c.timeout)
+		defer waiter.timer.Stop()
+	}
+	update := func(now time.Time) { c.sender.updateCallLocked(call, now) }
+	c.sender.post(update)
 	select {
-	case <-pending.finished:
+	case <-waiter.finished:
+		return call.pending.getOutcome()
 	case <-ctx.Done():
-		c.sender.runForCaller(func(now time.Time) {
-			if pending.state != stateFinished {
-				c.sender.updateStreamLocked(pending.stream, now)
-			}
-		})
-		<-pending.finished
+	case <-expired:
 	}
-	c.view.observeReceipt(requestID, pending.receipt)
-	return pending.receipt, pending.err
+	c.sender.post(update)
+	<-waiter.finished
+	return call.pending.getOutcome()
 }
 
-var finishedChannels = sync.Pool{New: func() any { return make(chan struct{}, 1) }}
-
-var errQueueFull = fmt.Errorf("%w: this client's unfinished appends have %d bytes; send fewer at once", ErrOverloaded, maxQueuedBytes)
-
-// encodeWithinCapacity acquires the result's size from queueCapacity. It holds no copy of events while it waits.
-func (c *Client) encodeWithinCapacity(ctx context.Context, deadline time.Time, requestID, after string, events []Event) (event.Append, error) {
-	request, err := event.NewAppend(requestID, after, events...)
-	byteCount := int64(request.Size())
-	if err != nil || c.queueCapacity.TryAcquire(byteCount) {
-		return request, err
-	}
-	if c.failFast {
-		return event.Append{}, errQueueFull
-	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	if err := c.queueCapacity.Acquire(ctx, byteCount); err != nil {
-		return event.Append{}, addStopReason(errQueueFull, err)
-	}
-	return event.NewAppend(requestID, after, events...)
+// appendCall is the memory of one call. Its goroutine allocates it, because a garbage collection can stall whoever allocates.
+type appendCall struct {
+	pending pendingAppend
+	stream  appendStream
+	queue   [1]*pendingAppend
 }
+
+type callWaiter struct {
+	finished chan struct{}
+	timer    *time.Timer
+}
+
+var callWaiters = sync.Pool{New: func() any {
+	waiter := &callWaiter{finished: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
+	waiter.timer.Stop()
+	return waiter
+}}
 
 // FindRequest returns where requestID is stored, or [ErrNotFound] if it has not committed.
 // After [ErrOutcomeUnknown], ErrNotFound does not prove that it never will.

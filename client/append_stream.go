@@ -22,32 +22,37 @@ const (
 // pendingAppend is one append. The sender's mutex guards the fields from stream on, until it has reported the result.
 type pendingAppend struct {
 	request event.Append
-	// finished gets one element for a call of Client.Append. The next three fields belong to a Producer.
+	// A call of Client.Append has the caller's events instead of request.Payload.
+	events []Event
+	// finished gets one element.
 	finished chan struct{}
+	// These three belong to a Producer.
 	callback func(Receipt, error)
 	cost     int64
 	// reported, unless nil, is closed after the callback.
 	reported chan struct{}
 
-	// stream is valid only before stateFinished.
 	stream   *appendStream
 	position chain.Position
 	state    appendState
-	copies   appendCopies
-	// session and round are those of the latest attempt. session is nil if no connection could be opened for it.
-	session *session
-	round   int
+
+	copies appendCopies
+	// These four are those of the latest attempt. session is nil if no connection could be opened for it.
+	session   *session
+	round     int
+	sendTime  time.Time
+	byteCount int
 	// hadPendingPredecessor is true if the latest attempt was sent before its predecessor finished.
 	hadPendingPredecessor bool
-	receipt               Receipt
-	// err is that of the latest failed attempt, and the final error in stateFinished.
+	// err is that of the latest failed attempt, or in stateFinished what ended the append.
 	err error
 }
 
-// finish records the outcome, which is cause unless the append is stored.
-func (a *pendingAppend) finish(cause error) {
-	a.state = stateFinished
-	a.receipt, a.err = a.copies.getOutcome(a.request.RequestID, cause)
+func (a *pendingAppend) finish(cause error) { a.state, a.err, a.events = stateFinished, cause, nil }
+
+// getOutcome is valid in stateFinished.
+func (a *pendingAppend) getOutcome() (Receipt, error) {
+	return a.copies.getOutcome(a.request.RequestID, a.err)
 }
 
 // appendStream is appends that are sent in order and share their retries: those of a Producer,
@@ -67,9 +72,7 @@ type appendStream struct {
 	session   *session
 	// startTime is when the first append became the first, and deadline is when its retries stop.
 	startTime, deadline time.Time
-	// hasContextDeadline is true if deadline is that of ctx, for which the caller waits itself.
-	hasContextDeadline bool
-	isClosed           bool
+	isClosed            bool
 	// failure is the error of the first append that failed.
 	failure error
 
@@ -83,7 +86,7 @@ type appendStream struct {
 	// Meanwhile only the first append is sent, because its successors cannot be stored without it.
 	isProbing bool
 
-	// timer is set for timerTime, unless that is zero. It is never postponed, and so costs most calls nothing.
+	// timer is set for timerTime, unless that is zero. It ends a retry delay, or the deadline of a Producer.
 	timer     *time.Timer
 	timerTime time.Time
 }

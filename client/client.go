@@ -19,8 +19,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
@@ -81,8 +79,6 @@ type Client struct {
 	sessions *sessionPool
 	view     view
 	sender   *sender
-	// queueCapacity bounds the bytes of the unfinished calls of Append. Each Producer has its own bound.
-	queueCapacity *semaphore.Weighted
 	// queryRetries is separate from the sender's budget, because followers answer queries while appends lack a quorum.
 	queryRetries *retryBudget
 
@@ -110,7 +106,7 @@ func New(config Config) (*Client, error) {
 	}
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, DefaultSilenceTimeout)
 	client := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), failFast: config.FailFast, queryRetries: newRetryBudget()}
-	client.sender, client.queueCapacity = newSender(client), semaphore.NewWeighted(maxQueuedBytes)
+	client.sender = newSender(client)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.servers = newServerSet(client.ctx, config)
 	client.servers.identity.Client = loaded

@@ -69,7 +69,7 @@ func (p *Producer) Append(ctx context.Context, requestID string, callback func(R
 	if err := p.capacity.Acquire(ctx, pending.cost); err != nil {
 		return newAppendError(requestID, false, err)
 	}
-	p.sender.runForCaller(func(now time.Time) { err = p.addAppendLocked(pending, now) })
+	p.sender.run(func(now time.Time) { err = p.addAppendLocked(pending, now) })
 	if err != nil {
 		p.capacity.Release(pending.cost)
 		return newAppendError(requestID, false, err)
@@ -108,9 +108,8 @@ func (p *Producer) reportResults() {
 	for results := p.takeResults(nil); len(results) > 0; results = p.takeResults(results) {
 		var cost int64
 		for _, finished := range results {
-			p.sender.client.view.observeReceipt(finished.request.RequestID, finished.receipt)
 			if finished.callback != nil {
-				finished.callback(finished.receipt, finished.err)
+				finished.callback(finished.getOutcome())
 			}
 			cost += finished.cost
 		}
@@ -163,7 +162,7 @@ func (p *Producer) Flush(ctx context.Context) error {
 // callbacks have returned when it does. It returns nil only if every accepted append is stored.
 func (p *Producer) Close(ctx context.Context) error {
 	_ = p.Flush(ctx) // The second Flush reports the result.
-	p.sender.runForCaller(func(now time.Time) {
+	p.sender.run(func(now time.Time) {
 		p.stream.isClosed = true
 		p.sender.updateStreamLocked(&p.stream, now)
 	})

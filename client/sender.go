@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"time"
@@ -10,21 +9,19 @@ import (
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
-// sender sends all appends of a Client, one from each stream in turn. It encodes an append only when the window
-// has room for it, so one whose caller has gone costs nothing further. It has no goroutine: whichever goroutine
+// sender sends all appends of a Client, one from each stream in turn. It copies and encodes a call's events only when the
+// window has room, so waiting calls take no bytes, and one whose caller has gone costs nothing further. It keeps no goroutine: whichever goroutine
 // brings an append, a result or a timer does the work that follows. See journal/client-sender.md.
 type sender struct {
 	client *Client
-	// callerMutex precedes mutex on the application's goroutines. A reply then waits for one of them, and not for thousands.
-	callerMutex sync.Mutex
+	inbox  operationStack
 
 	mutex sync.Mutex
 	// A stream with an append to send is in one of these lists.
 	readyCalls, readyProducers, delayed, awaitingBudget streamList
 	isProducerNext                                      bool
-	// unusedStreams are those of ended calls. Their timers stay set for the next calls.
-	unusedStreams []*appendStream
-	window        sendWindow
+	window                                              sendWindow
+	payloadBuffer                                       []byte
 	// abandonmentAge is how long the last call that ended by its deadline or its context had lasted.
 	abandonmentAge time.Duration
 	// retryCount is the budget's balance. Beyond it, one retry may start at nextRetryTime.
@@ -43,14 +40,6 @@ func (s *sender) run(change func(now time.Time)) {
 	s.runAndUnlock(nil, change)
 }
 
-// runForCaller is run for goroutines of which there may be thousands.
-func (s *sender) runForCaller(change func(now time.Time)) {
-	s.callerMutex.Lock()
-	s.mutex.Lock()
-	s.callerMutex.Unlock()
-	s.runAndUnlock(nil, change)
-}
-
 // runAndUnlock sends on current, or on the pool's session if that is nil.
 func (s *sender) runAndUnlock(current *session, change func(now time.Time)) {
 	now := time.Now()
@@ -63,17 +52,13 @@ func (s *sender) runAndUnlock(current *session, change func(now time.Time)) {
 // resume sends what has become due by a timer or by the reply to a ping.
 func (s *sender) resume() { s.run(func(time.Time) {}) }
 
-// addCallLocked gives pending a stream of its own.
-func (s *sender) addCallLocked(ctx context.Context, pending *pendingAppend, deadline, now time.Time) {
-	var stream *appendStream
-	if last := len(s.unusedStreams) - 1; last >= 0 {
-		stream, s.unusedStreams = s.unusedStreams[last], s.unusedStreams[:last]
+// updateCallLocked follows the start of call and the end of its context, in either order.
+func (s *sender) updateCallLocked(call *appendCall, now time.Time) {
+	if call.pending.stream == nil {
+		s.addAppendLocked(&call.stream, &call.pending, now)
 	} else {
-		stream = new(appendStream)
+		s.updateStreamLocked(&call.stream, now)
 	}
-	_, stream.hasContextDeadline = ctx.Deadline()
-	stream.ctx, stream.startTime, stream.deadline = ctx, now, deadline
-	s.addAppendLocked(stream, pending, now)
 }
 
 func (s *sender) addAppendLocked(stream *appendStream, pending *pendingAppend, now time.Time) {
@@ -102,7 +87,7 @@ func (s *sender) updateStreamLocked(stream *appendStream, now time.Time) {
 	default:
 		target = &s.readyCalls
 	}
-	if stream.moveTo(target); len(stream.queue) > 0 && wakeTime.After(now) && (target == &s.delayed || !stream.hasContextDeadline) {
+	if stream.moveTo(target); len(stream.queue) > 0 && wakeTime.After(now) && (target == &s.delayed || stream.producer != nil) {
 		s.setTimerLocked(stream, wakeTime, now)
 	}
 }
@@ -117,7 +102,7 @@ func (s *sender) setTimerLocked(stream *appendStream, wakeTime, now time.Time) {
 		return
 	}
 	stream.timer = time.AfterFunc(wakeTime.Sub(now), func() {
-		s.runForCaller(func(now time.Time) {
+		s.post(func(now time.Time) {
 			stream.timerTime = time.Time{}
 			s.updateStreamLocked(stream, now)
 		})
@@ -134,44 +119,36 @@ func (s *sender) finishFirstLocked(stream *appendStream, now time.Time) (isFinis
 	if reason == nil {
 		return false
 	}
-	if stream.producer == nil {
-		s.abandonmentAge = now.Sub(stream.startTime)
+	if !stream.isClosed && stream.failure == nil {
+		if stream.producer == nil {
+			s.abandonmentAge = min(now.Sub(stream.startTime), stream.deadline.Sub(stream.startTime))
+		}
+		s.shrinkWindowLocked(first, now)
+		if first.err == nil && first.state == stateWaiting && s.isConnecting {
+			first.err = errNoHandshake
+		}
+		reason = addStopReason(first.err, reason)
 	}
-	if first.state == stateSent && !stream.isClosed {
-		s.window.recordAbandonment(first.request.Size(), first.session.countUnconfirmedBytes())
-	}
-	switch {
-	case stream.isClosed || stream.failure != nil:
-		first.finish(reason)
-	case first.err == nil && first.state == stateWaiting && s.isConnecting:
-		first.finish(addStopReason(errNoHandshake, reason))
-	default:
-		first.finish(addStopReason(first.err, reason))
-	}
+	first.finish(reason)
 	return true
 }
 
 // reportFirstLocked removes the first append, which is finished, and passes it to its owner.
 func (s *sender) reportFirstLocked(stream *appendStream, now time.Time) {
 	first := stream.queue[0]
-	stream.queue[0] = nil
-	if stream.producer != nil {
-		if stream.failure == nil {
-			stream.failure = first.err
-		}
-		stream.queue, stream.sendIndex = stream.queue[1:], max(stream.sendIndex-1, 0)
-		stream.startTime, stream.deadline, stream.delays = now, now.Add(s.client.timeout), retrySchedule{}
-		stream.producer.addResultLocked(first)
+	stream.queue[0], stream.queue, stream.sendIndex = nil, stream.queue[1:], max(stream.sendIndex-1, 0)
+	if first.copies.isStored {
+		s.client.view.observeReceipt(first.request.RequestID, first.copies.receipt)
+	}
+	if stream.producer == nil {
+		first.finished <- struct{}{}
 		return
 	}
-	stream.moveTo(nil)
-	*stream = appendStream{queue: stream.queue[:0], timer: stream.timer, timerTime: stream.timerTime}
-	if len(s.unusedStreams) < maxUnusedStreams {
-		s.unusedStreams = append(s.unusedStreams, stream)
-	} else if stream.timer != nil {
-		stream.timer.Stop()
+	if stream.failure == nil {
+		_, stream.failure = first.getOutcome()
 	}
-	first.finished <- struct{}{}
+	stream.startTime, stream.deadline, stream.delays = now, now.Add(s.client.timeout), retrySchedule{}
+	stream.producer.addResultLocked(first)
 }
 
 // selectStreamLocked returns nil if no stream is ready. It takes calls in the order of their arrival, unless the
@@ -216,30 +193,15 @@ func (s *sender) sendDueLocked(current *session, now time.Time) (used *session) 
 }
 
 // sendNextLocked sends one append of stream on current, or fails that attempt with connectError.
-func (s *sender) sendNextLocked(stream *appendStream, current *session, connectError error, now time.Time) (err error) {
+func (s *sender) sendNextLocked(stream *appendStream, current *session, connectError error, now time.Time) error {
 	stream.moveTo(nil)
 	pending := stream.takeWaitingAppend(current)
 	if pending == nil {
 		return nil // The result on the other session makes the stream ready again.
 	}
-	number, sentAt := pending.copies.startCopy(&s.client.servers.counters, current != nil), clock.FromTime(now)
-	if err = connectError; err == nil {
-		// A literal would put a second Request in this frame, and a goroutine that only appends would outgrow a stack of 4 KiB.
-		var request clientproto.Request
-		request.Kind, request.Timeout = clientproto.KindAppend, getAttemptTimeout(stream.deadline.Sub(now))
-		request.Append, request.ChainPosition = pending.request, pending.position
-		if stream.producer == nil {
-			// A Producer states neither, because the refusal of one append would waste all later ones.
-			request.SendTime, request.Append.AttemptNumber = sentAt, uint32(pending.copies.sentCount)
-		}
-		err = current.queueCall(&request, func(reply clientproto.Reply, err error) {
-			s.client.sessions.reportAppendResult(current, sentAt, err)
-			s.run(func(now time.Time) {
-				s.observeResultLocked(pending, current, clock.FromTime(now).Sub(sentAt), err)
-				s.recordResultLocked(pending, number, reply.Receipt, err, true, now)
-			})
-		})
-		s.client.sessions.reportError(current, err)
+	number, err := pending.copies.startCopy(&s.client.servers.counters, current != nil), connectError
+	if err == nil {
+		err = s.queueCopyLocked(pending, number, now)
 	}
 	if err != nil {
 		s.recordResultLocked(pending, number, Receipt{}, err, false, now)
@@ -249,17 +211,50 @@ func (s *sender) sendNextLocked(stream *appendStream, current *session, connectE
 	return err
 }
 
+func (s *sender) queueCopyLocked(pending *pendingAppend, number int, now time.Time) error {
+	stream, current, sentAt := pending.stream, pending.session, clock.FromTime(now)
+	// A literal would put a second Request in this frame, and a goroutine that only appends would outgrow a stack of 4 KiB.
+	var request clientproto.Request
+	request.Kind, request.Timeout = clientproto.KindAppend, getAttemptTimeout(stream.deadline.Sub(now))
+	request.Append, request.ChainPosition = pending.request, pending.position
+	if stream.producer == nil {
+		// A Producer states neither, because the refusal of one append would waste all later ones.
+		request.SendTime, request.Append.AttemptNumber = sentAt, uint32(pending.copies.sentCount)
+		if err := request.Append.EncodePayload(s.payloadBuffer, pending.events); err != nil {
+			return err
+		}
+		if cap(request.Append.Payload) <= maxPayloadBufferBytes {
+			s.payloadBuffer = request.Append.Payload
+		}
+	}
+	pending.sendTime, pending.byteCount = now, request.Append.Size()
+	err := current.queueCall(&request, func(reply clientproto.Reply, err error) {
+		s.client.sessions.reportAppendResult(current, sentAt, err)
+		s.run(func(now time.Time) {
+			s.observeResultLocked(pending, err, now)
+			s.recordResultLocked(pending, number, reply.Receipt, err, true, now)
+		})
+	})
+	s.client.sessions.reportError(current, err)
+	return err
+}
+
 // observeResultLocked adjusts the window and the retry budget.
-func (s *sender) observeResultLocked(pending *pendingAppend, used *session, latency time.Duration, err error) {
+func (s *sender) observeResultLocked(pending *pendingAppend, err error, now time.Time) {
 	if isServed(err) {
 		s.retryCount += retriesPerSuccess
 	}
-	switch {
-	case pending.state == stateFinished:
-	case err == nil:
-		s.window.recordReceipt(pending.request.Size(), latency, pending.stream.deadline.Sub(pending.stream.startTime))
-	case errors.Is(err, ErrOutcomeUnknown):
-		s.window.recordAbandonment(pending.request.Size(), used.countUnconfirmedBytes())
+	if errors.Is(err, ErrOutcomeUnknown) {
+		s.shrinkWindowLocked(pending, now)
+	} else if stream := pending.stream; err == nil && pending.state == stateSent {
+		s.window.recordReceipt(pending.byteCount, now.Sub(pending.sendTime), stream.deadline.Sub(stream.startTime))
+	}
+}
+
+// shrinkWindowLocked takes an append whose time has run out. That counts only if it spent most of the time on its way.
+func (s *sender) shrinkWindowLocked(pending *pendingAppend, now time.Time) {
+	if pending.state == stateSent && now.Sub(pending.sendTime) >= pending.sendTime.Sub(pending.stream.startTime) {
+		s.window.recordAbandonment(pending.byteCount, pending.session.countUnconfirmedBytes())
 	}
 }
 
@@ -312,7 +307,7 @@ func (s *sender) startConnectingLocked() {
 
 // close ends the streams that have an append to send. The others end when their sessions do.
 func (s *sender) close() {
-	s.runForCaller(func(now time.Time) {
+	s.run(func(now time.Time) {
 		s.isClosed = true
 		for _, list := range []*streamList{&s.readyCalls, &s.readyProducers, &s.delayed, &s.awaitingBudget} {
 			for list.first != nil {

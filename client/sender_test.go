@@ -67,31 +67,31 @@ func TestProducersOfOneClientSendInTurn(t *testing.T) {
 	expectRequestIDs(t, log, "blocking", "0/0", "1/0", "0/1", "1/1", "0/2", "1/2")
 }
 
-func TestQueueOfCallsIsBoundedInBytes(t *testing.T) {
-	const callCount, admittedCount = 17, 16
-	events := slices.Repeat([]client.Event{{Data: make([]byte, 1_040_000)}}, 4)
-	for _, failFast := range []bool{true, false} {
-		cluster, log, resume := blockConnection(t, client.Config{FailFast: failFast, Timeout: 5 * time.Minute})
-		results := make(chan error, callCount)
-		for number := range callCount {
-			go func() {
-				_, err := cluster.Append(t.Context(), strconv.Itoa(number), events...)
-				results <- err
-			}()
-		}
-		expectedCount := callCount
-		if failFast {
-			expectError(t, <-results, client.ErrRefused, client.ErrOverloaded)
-			expectedCount = admittedCount
-		}
-		resume()
-		for range expectedCount {
-			expectError(t, <-results, nil)
-		}
-		if count := len(log.ListRequestIDs()) - 1; count != expectedCount {
-			t.Errorf("with FailFast %t, %d appends are stored, expected %d", failFast, count, expectedCount)
-		}
+func TestCallsBeyondTheSendQueueWaitWithoutARefusal(t *testing.T) {
+	const callCount = 12
+	events := slices.Repeat([]client.Event{{Data: make([]byte, client.MaxEventBytes)}}, 4)
+	server := startServer(t, replaceAppender(servicetest.NewLog(), func(_ event.Append, _ time.Time, callback service.AppendCallback) {
+		callback(event.Receipt{Count: len(events)}, nil)
+	}))
+	cluster := newClient(t, client.Config{FailFast: true, Timeout: 5 * time.Minute, SilenceTimeout: time.Minute}, server.address)
+	results := make(chan error, callCount)
+	for number := range callCount {
+		go func() {
+			_, err := cluster.Append(t.Context(), strconv.Itoa(number), events...)
+			results <- err
+		}()
 	}
+	for range callCount {
+		expectError(t, <-results, nil)
+	}
+}
+
+func TestAppendThatIsTooLargeOnlyWithItsTopicsIsRefused(t *testing.T) {
+	log, data := servicetest.NewLog(), make([]byte, 400)
+	events := slices.Repeat([]client.Event{{Topic: strings.Repeat("a", 30), Data: data}, {Topic: strings.Repeat("b", 30), Data: data}}, 5000)
+	_, err := newClient(t, client.Config{}, startServer(t, log.NewBackend()).address).Append(t.Context(), "a", events...)
+	expectError(t, err, client.ErrRefused, client.ErrTooLarge)
+	expectRequestIDs(t, log)
 }
 
 func TestCloseEndsQueuedAppendsAsRefused(t *testing.T) {

@@ -147,13 +147,13 @@ var retryDelays = backoff.Policy{Min: minRetryDelay, Max: maxRetryDelay}
 
 // Many concurrent appends. journal/client-sender.md and journal/client-append-cost.md have the measurements.
 const (
-	// maxQueuedBytes bounds the unfinished calls of Append.
-	maxQueuedBytes = 64 << 20
 	// maxWindowBytes and the largest append fit a connection's send queue. minWindowBytes take 130 ms at 1 Mbit/s.
 	minWindowBytes = 16 << 10
 	maxWindowBytes = 24 << 20
-	// maxUnusedStreams bounds the memory that stays after a burst of calls.
-	maxUnusedStreams = 256
+	// maxPayloadBufferBytes is the largest buffer that a sender keeps.
+	maxPayloadBufferBytes = 8 << 10
+	// maxOperationCount bounds the posted operations that delay one reply.
+	maxOperationCount = 64
 	// From minCoalescedCallCount outstanding calls, requests wait up to coalescingDelay to share a write
 	// of maxCoalescedBytes. At a latency of 4 ms, that takes 32,000 appends a second on one session.
 	minCoalescedCallCount = 128

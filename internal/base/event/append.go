@@ -74,23 +74,41 @@ func NewAppend(requestID, after string, events ...Event) (Append, error) {
 // NewReservedAppend is NewAppend for a requestID that may start with KafkaIDPrefix.
 func NewReservedAppend(requestID, after string, events ...Event) (Append, error) {
 	request := Append{RequestID: requestID, After: after, EventCount: len(events)}
-	totalBytes, err := request.validate(func(index int) (int, bool) {
-		view := RecordView{Record: Record{Event: events[index]}}
-		return view.Size(), view.hasValidHeaderNames()
-	})
+	totalBytes, err := request.validateEvents(events)
+	if err == nil {
+		err = request.EncodePayload(make([]byte, 0, totalBytes+4*len(events)+len(events[0].Topic)+4), events)
+	}
 	if err != nil {
 		return Append{}, err
 	}
-	for i := range events {
-		if err := events[i].getTopicPartition().validate(); err != nil {
-			return Append{}, err
-		}
-	}
-	request.Payload = AppendPayload(make([]byte, 0, totalBytes+4*len(events)+len(events[0].Topic)+4), events)
-	if err := request.checkPayloadSize(); err != nil {
-		return Append{}, err
-	}
 	return request, nil
+}
+
+// PrepareAppend is NewAppend without the encoding. The result is complete after EncodePayload.
+func PrepareAppend(requestID, after string, events []Event) (Append, error) {
+	request := Append{RequestID: requestID, After: after, EventCount: len(events)}
+	if err := CheckUnreserved(requestID); err != nil {
+		return request, err
+	}
+	_, err := request.validateEvents(events)
+	return request, err
+}
+
+func (a *Append) validateEvents(events []Event) (totalBytes int, err error) {
+	totalBytes, err = a.validate(func(index int) (int, bool) {
+		view := RecordView{Record: Record{Event: events[index]}}
+		return view.Size(), view.hasValidHeaderNames()
+	})
+	for i := 0; i < len(events) && err == nil; i++ {
+		err = events[i].getTopicPartition().validate()
+	}
+	return totalBytes, err
+}
+
+// EncodePayload sets Payload to the events of PrepareAppend, in the memory of buffer if they fit.
+func (a *Append) EncodePayload(buffer []byte, events []Event) error {
+	a.Payload = AppendPayload(buffer[:0], events)
+	return a.checkPayloadSize()
 }
 
 // ValidateRequestID returns a *problem.Error that names field unless id is a valid request ID.
@@ -153,7 +171,8 @@ func (a Append) validate(inspectEvent func(index int) (size int, hasValidHeaderN
 
 func (a Append) checkPayloadSize() error {
 	if len(a.Payload) > MaxPayloadBytes {
-		return problem.Errorf(problem.TooLarge, "the payload has %d bytes and the limit is %d; split the append", len(a.Payload), MaxPayloadBytes)
+		return problem.Errorf(problem.TooLarge, "the append has %d bytes with a topic's name for each change of topic, and the limit is %d; sort its events by topic, or split it",
+			len(a.Payload), MaxPayloadBytes)
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: one default Go client is 200 ms (round trip) from a healthy cluster. 6,000 goroutines upload a backlog with the default timeout, which is
 below --client-window. The same client appends 100 live events in 2 s, each with a deadline of 1 s. There is no fault.
-Expected: the client refuses none of them. On busy CPUs they can fail for other reasons, but they are too few to reach its limit of expired attempts.
+Expected: the client refuses none of them. On busy CPUs they can fail for other reasons.
 With CONTROL=1 the backlog has 3,000 goroutines."""
 import json
 import os

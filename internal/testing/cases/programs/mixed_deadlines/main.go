@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
 func main() {
@@ -59,7 +61,8 @@ func main() {
 			defer mutex.Unlock()
 			if err != nil {
 				lastError = err.Error()
-				if strings.Contains(lastError, "too many of this client's appends") {
+				// A refusal without a server's answer comes from the client's own queue.
+				if _, isAnswer := errors.AsType[*problem.Error](err); errors.Is(err, client.ErrRefused) && !isAnswer && !errors.Is(err, client.ErrUnreachable) {
 					clientRefusalCount++
 				}
 			} else {
