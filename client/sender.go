@@ -14,7 +14,7 @@ import (
 // brings an append, a result or a timer does the work that follows. See journal/client-sender.md.
 type sender struct {
 	client *Client
-	inbox  operationStack
+	inbox  senderInbox
 
 	mutex sync.Mutex
 	// A stream with an append to send is in one of these lists.
@@ -102,7 +102,7 @@ func (s *sender) setTimerLocked(stream *appendStream, wakeTime, now time.Time) {
 		return
 	}
 	stream.timer = time.AfterFunc(wakeTime.Sub(now), func() {
-		s.post(func(now time.Time) {
+		s.post(&s.inbox.calls, func(now time.Time) {
 			stream.timerTime = time.Time{}
 			s.updateStreamLocked(stream, now)
 		})
@@ -230,9 +230,10 @@ func (s *sender) queueCopyLocked(pending *pendingAppend, number int, now time.Ti
 	pending.sendTime, pending.byteCount = now, request.Append.Size()
 	err := current.queueCall(&request, func(reply clientproto.Reply, err error) {
 		s.client.sessions.reportAppendResult(current, sentAt, err)
-		s.run(func(now time.Time) {
+		receipt := reply.Receipt
+		s.post(&s.inbox.results, func(now time.Time) {
 			s.observeResultLocked(pending, err, now)
-			s.recordResultLocked(pending, number, reply.Receipt, err, true, now)
+			s.recordResultLocked(pending, number, receipt, err, true, now)
 		})
 	})
 	s.client.sessions.reportError(current, err)

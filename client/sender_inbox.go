@@ -5,10 +5,12 @@ import (
 	"time"
 )
 
-// operationStack is a lock-free stack with one consumer at a time.
-type operationStack struct {
-	top atomic.Pointer[operation]
-	// hasConsumer is true while a goroutine is responsible for the operations.
+// senderInbox takes changes to the sender from goroutines of which there may be thousands. The waiters of
+// a mutex would be a FIFO queue, in which every call of a backlog expires and behind which replies wait.
+type senderInbox struct {
+	// All results are applied before the newest operations of calls.
+	results, calls operationStack
+	// hasConsumer is true while a goroutine is responsible for both stacks.
 	hasConsumer atomic.Bool
 }
 
@@ -17,37 +19,57 @@ type operation struct {
 	next   *operation
 }
 
-// post is run for goroutines of which there may be thousands, and may return before change has run. The waiters of a mutex
-// would be a FIFO queue, in which every call of a backlog expires and behind which replies wait. Here the newest go first.
-func (s *sender) post(change func(now time.Time)) {
-	posted := &operation{change: change, next: s.inbox.top.Load()}
-	for !s.inbox.top.CompareAndSwap(posted.next, posted) {
-		posted.next = s.inbox.top.Load()
+// operationStack is a lock-free stack with one consumer at a time.
+type operationStack struct{ top atomic.Pointer[operation] }
+
+// post is run through stack, which is in the inbox. It may return before change has run.
+func (s *sender) post(stack *operationStack, change func(now time.Time)) {
+	posted := &operation{change: change, next: stack.top.Load()}
+	for !stack.top.CompareAndSwap(posted.next, posted) {
+		posted.next = stack.top.Load()
 	}
-	if !s.inbox.hasConsumer.Swap(true) && s.applyOperations() {
+	if !s.inbox.hasConsumer.Swap(true) && s.consumeInbox() {
 		go func() {
-			for s.applyOperations() {
+			for s.consumeInbox() {
 			}
 		}()
 	}
 }
 
-// applyOperations applies the newest operations in the order of their arrival, and reports whether its caller is still the consumer.
-func (s *sender) applyOperations() (isConsumer bool) {
+// consumeInbox reports whether its caller is still the consumer.
+func (s *sender) consumeInbox() (isConsumer bool) {
 	s.run(func(now time.Time) {
-		var changes [maxOperationCount]func(now time.Time)
-		first := len(changes)
-		for top := s.inbox.top.Load(); top != nil && first > 0; top = s.inbox.top.Load() {
-			if s.inbox.top.CompareAndSwap(top, top.next) {
-				first--
-				changes[first] = top.change
-			}
-		}
-		for _, change := range changes[first:] {
-			change(now)
-		}
-		s.inbox.hasConsumer.Store(false)
-		isConsumer = s.inbox.top.Load() != nil && !s.inbox.hasConsumer.Swap(true)
+		inbox := &s.inbox
+		applyOperations(inbox.results.top.Swap(nil), now)
+		applyOperations(inbox.calls.popNewest(maxOperationCount), now)
+		inbox.hasConsumer.Store(false)
+		isConsumer = (inbox.results.top.Load() != nil || inbox.calls.top.Load() != nil) && !inbox.hasConsumer.Swap(true)
 	})
 	return isConsumer
+}
+
+// popNewest removes up to maxCount operations, and returns them as a stack.
+func (s *operationStack) popNewest(maxCount int) (newest *operation) {
+	for link := &newest; maxCount > 0; {
+		top := s.top.Load()
+		if top == nil {
+			break
+		}
+		if s.top.CompareAndSwap(top, top.next) {
+			*link, link, top.next = top, &top.next, nil
+			maxCount--
+		}
+	}
+	return newest
+}
+
+// applyOperations applies a stack from its bottom, which is the order of arrival.
+func applyOperations(top *operation, now time.Time) {
+	var oldest *operation
+	for top != nil {
+		top.next, oldest, top = oldest, top, top.next
+	}
+	for ; oldest != nil; oldest = oldest.next {
+		oldest.change(now)
+	}
 }

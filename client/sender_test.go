@@ -23,9 +23,12 @@ import (
 func blockConnection(t *testing.T, config client.Config) (cluster *client.Client, log *servicetest.Log, resume func()) {
 	log = servicetest.NewLog()
 	ctx, cancel := context.WithCancel(t.Context())
-	resumed := make(chan struct{})
+	resumed, startTime := make(chan struct{}), time.Now()
 	server := startServer(t, replaceAppender(log, func(request event.Append, _ time.Time, callback service.AppendCallback) {
-		cancel()
+		if ctx.Err() == nil {
+			time.Sleep(time.Since(startTime)) // The append then spends most of its time on the way.
+			cancel()
+		}
 		<-resumed
 		log.Append(request, time.Now().Add(time.Minute), callback)
 	}))

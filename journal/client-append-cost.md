@@ -1,5 +1,7 @@
 # The CPU cost of many concurrent appends in the Go client
 
+The shared timeout context is gone: since [one sender](client-sender.md), a call derives no context.
+
 ## Problem
 
 A load test puts a producer of 20,000 appends a second, its gateway and 200 filtered tails on one CPU. Its lag p99 was 93, 201, 388 and 970 ms, against a limit of 200.

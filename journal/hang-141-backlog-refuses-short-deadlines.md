@@ -1,5 +1,7 @@
 # A backlog got a Go client's appends with short deadlines refused
 
+[One sender](client-sender.md) has since replaced the mechanism below, and its unit tests.
+
 - **Found by:** An independent model tester, in the partial fix of hang-3.
 - **Symptom:** On a healthy cluster, 6,000 goroutines appended with the default timeout and a latency of 226 ms. The same client refused 398 of 400 appends with a deadline of 1 s as `overloaded`.
 - **Cause:** The limit compared all unanswered attempts with 4,096 for each second of the new call's timeout. Calls with long deadlines kept the count above that, although the queue was fast.

@@ -1,5 +1,7 @@
 # A backlog of cancelled calls did not drain on a slow link
 
+[One sender](client-sender.md) has since replaced the mechanism below, and its unit tests.
+
 - **Found by:** An independent model tester.
 - **Symptom:** About 5,400 events stayed pending 45 s after the load had ended. The application cancelled each call after 750 ms instead of giving it a deadline.
 - **Cause:** The limit of [hang-3](hang-3-expired-attempts-sustain-a-backlog.md) counted only attempts that outlived a deadline. Such calls also had the default timeout of 30 s, and so a limit of 3,840.

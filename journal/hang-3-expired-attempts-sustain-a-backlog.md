@@ -1,5 +1,7 @@
 # A backlog that was retried with short deadlines never drained
 
+[One sender](client-sender.md) has since replaced the mechanism below, and its unit tests.
+
 - **Found by:** An independent model tester.
 - **Symptom:** After an outage of 5 s, a Go client with 200,000 calls that retried with deadlines of 750 ms got almost nothing acknowledged for a minute, beside idle members.
 - **Cause:** Nothing bounded the attempts in progress. A goroutine profile had 193,000 calls waiting for the session's mutex, which the receiving goroutine needs for each reply.

@@ -5,5 +5,5 @@
   The same load drains if the calls have a deadline or no predecessor.
 - **Cause:** A cancelled attempt with a predecessor does not count towards the limit of unanswered attempts, so the retries keep the link saturated.
   The client cannot tell an attempt that is queued on the path from one that the leader holds for its predecessor.
-- **Fix:** None, so the bug stays open. Counting those attempts caused hang-320, which stopped a client's other appends on a healthy cluster. A separate limit for calls with a predecessor has not been tried.
-- **Tests:** The case `cancelled_dependent_backlog_never_drains` shows it. It takes a minute, and runs only by name.
+- **Fix:** [One sender](client-sender.md) replaced the limit. Counting those attempts in it had caused hang-320, which stopped a client's other appends on a healthy cluster.
+- **Tests:** The case `cancelled_dependent_backlog_never_drains`.
