@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -57,6 +58,8 @@ type Config struct {
 	IsAccepted func() bool
 	// GetLogStart, unless nil, returns the last trimmed batch, which is in this voter's committed log.
 	GetLogStart func() event.LogPosition
+	// ReadAheadBytes bounds what is read ahead for all replays. Zero selects the default.
+	ReadAheadBytes int64
 	// Scheduler, unless nil, paces uploads and checks.
 	Scheduler *background.Scheduler
 	Logger    *slog.Logger
@@ -69,6 +72,7 @@ type Archiver struct {
 	voter  Voter
 	// reader serves uploads and checks, which wait for a slow store. clientReader serves requests, which have a deadline.
 	reader, clientReader *Reader
+	readAhead            *readAhead
 	// derivedReader has its own slots, so that lookups by key delay no read of the log.
 	derivedReader *rangeReader
 	// listedCatalog serves reads while the record in the replicated state ends before the first stored batch.
@@ -99,6 +103,7 @@ func NewArchiver(config Config) *Archiver {
 		config: config, voter: config.Voter, reader: NewReader(config.Store, stallTimeout),
 		clientReader: NewReader(config.Store, readTimeout), derivedReader: newRangeReader(config.Store, readTimeout),
 	}
+	a.readAhead = newReadAhead(a.clientReader, cmp.Or(config.ReadAheadBytes, defaultReadAheadBytes))
 	a.oldestPending.Store(&event.LogPosition{})
 	return a
 }
@@ -125,7 +130,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 
 // ReadArchive returns a non-empty prefix of what query selects.
 func (a *Archiver) ReadArchive(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-	batches, err := a.clientReader.ReadBatches(ctx, a.getReadCatalog(), query)
+	batches, err := a.readAhead.readBatches(ctx, a.getReadCatalog(), query, a.voter.GetBase().Index)
 	if errors.Is(err, ErrDamaged) && !a.isExpired(query.Start) {
 		a.damagedRead.Store(&query)
 	}

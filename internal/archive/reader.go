@@ -49,8 +49,13 @@ func (r *Reader) ReadBatches(ctx context.Context, catalog Catalog, query feedpla
 	if err != nil {
 		return nil, err
 	}
+	return selectBatches(batches, query), nil
+}
+
+// selectBatches takes batches that include the start of query.
+func selectBatches(batches []event.Batch, query feedplan.Query) []event.Batch {
 	first := slices.IndexFunc(batches, func(batch event.Batch) bool { return query.Start.IsReachedBy(batch.LogPosition()) })
-	return slices.Clone(query.TrimBatches(batches[first:])), nil
+	return slices.Clone(query.TrimBatches(batches[first:]))
 }
 
 // selectBlocks joins the blocks that query needs. Its start is in the object.

@@ -69,7 +69,7 @@ const (
 	rateFactor = 4
 	// transferStepBytes is the largest burst: half a millisecond at 1 Gbit/s.
 	transferStepBytes = 64 << 10
-	// stallTimeout ends a request that the store does not answer.
+	// stallTimeout ends the wait of an upload or a check for a small read, which a hung mount would block for ever.
 	stallTimeout = 15 * time.Second
 )
 
@@ -110,6 +110,23 @@ const (
 	maxRetentionDoublingCount = 3
 	// probeInterval is how often a voter with nothing to remove checks the archive, to warn early.
 	probeInterval = 5 * time.Second
+)
+
+// Read-ahead.
+const (
+	defaultReadAheadBytes = 32 << 20
+	// chunkBytes is one request. A full window of them supplies 320 MB a second from a store with 50 ms of latency.
+	chunkBytes     = 1 << 20
+	maxWindowBytes = 16 << 20
+	// From minReplayBytes on, the window is windowGrowthFactor times what a replay has covered.
+	minReplayBytes     = 512 << 10
+	windowGrowthFactor = 4
+	// maxReorderBytes is what one tail has in flight.
+	maxReorderBytes = 8 << 20
+	// maxChunkWait leaves a reader the time for a read of its own.
+	maxChunkWait      = time.Second
+	replayIdleTimeout = 3 * time.Second
+	maxReplayCount    = 64
 )
 
 // Deletions.

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
@@ -73,6 +77,8 @@ func (l *Log) readArchiveForPeer(conn *transport.Conn, archive Archive, query fe
 		case batches := <-result:
 			if batches == nil {
 				_ = conn.Send(kindArchiveFailure) // The caller's reply fails as well.
+			} else if conn.Version() > wire.Version3 {
+				_ = conn.Queue(kindArchiveRead) // The same holds here.
 			}
 			return batches
 		case <-time.After(feedplan.PendingInterval):
@@ -81,4 +87,45 @@ func (l *Log) readArchiveForPeer(conn *transport.Conn, archive Archive, query fe
 			}
 		}
 	}
+}
+
+// archiveAffinity sends the requests of a replay from the archive to one voter. Each voter reads ahead for the requests that it gets,
+// so in rotation all of them would read every byte. It is safe for concurrent use.
+type archiveAffinity struct {
+	// sourceNames has the reader's offset, without its last affinityBits, as its keys.
+	sourceNames *lru.Cache[event.Offset, string]
+}
+
+func newArchiveAffinity() archiveAffinity {
+	sourceNames, _ := lru.New[event.Offset, string](maxAffinityCount) // New fails only for a size below 1.
+	return archiveAffinity{sourceNames}
+}
+
+// observeReply keeps the first source, until a reply comes from a disk or that source has failed.
+func (a archiveAffinity) observeReply(request fetchRequest, result exchange) {
+	switch key := request.readerOffset >> affinityBits; {
+	case request.priority != feedplan.PriorityReplay:
+	case result.isFromArchive && !result.source.IsLeader:
+		a.sourceNames.ContainsOrAdd(key, result.source.Name)
+		a.sourceNames.ContainsOrAdd(key+1, result.source.Name)
+	default:
+		a.sourceNames.Remove(key)
+	}
+}
+
+// preferSource moves the source of request's replay to the front.
+func (a archiveAffinity) preferSource(request fetchRequest, sources []feedplan.Source, hasFailed func(name string) bool) {
+	key := request.readerOffset >> affinityBits
+	name, exists := a.sourceNames.Get(key)
+	if !exists || request.priority != feedplan.PriorityReplay {
+		return
+	}
+	index := slices.IndexFunc(sources, func(source feedplan.Source) bool { return source.Name == name && !source.IsLeader })
+	if index < 0 || hasFailed(name) {
+		a.sourceNames.Remove(key)
+		return
+	}
+	preferred := sources[index]
+	copy(sources[1:], sources[:index])
+	sources[0] = preferred
 }

@@ -22,9 +22,10 @@ var (
 
 // fetcher requests cold batches from other members.
 type fetcher struct {
-	log  *Log
-	pool connectionPool
-	gate *gate
+	log      *Log
+	pool     connectionPool
+	gate     *gate
+	affinity archiveAffinity
 
 	// mutex guards selector and hedger.
 	mutex    sync.Mutex
@@ -40,7 +41,9 @@ type exchange struct {
 	wasQueued bool
 	// hasArchiveFailed is true if the source sent kindArchiveFailure.
 	hasArchiveFailed bool
-	err              error
+	// isFromArchive is true if it sent kindArchiveRead.
+	isFromArchive bool
+	err           error
 }
 
 func (f *fetcher) rankSources() []feedplan.Source {
@@ -49,6 +52,12 @@ func (f *fetcher) rankSources() []feedplan.Source {
 	defer f.mutex.Unlock()
 	f.hedger.RecordRequest()
 	return f.selector.RankSources(clock.Now(), topology)
+}
+
+func (f *fetcher) hasFailed(name string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.selector.HasFailed(clock.Now(), name)
 }
 
 // beginRequest counts a request as open until endRequest is called. Replays are not counted, so
@@ -78,11 +87,13 @@ func (f *fetcher) fetchChunk(ctx context.Context, request fetchRequest) (exchang
 			return exchange{}, ctx.Err()
 		}
 	}
-	startTime := time.Now()
-	result, err := f.askSources(ctx, f.rankSources(), request)
+	startTime, sources := time.Now(), f.rankSources()
+	f.affinity.preferSource(request, sources, f.hasFailed)
+	result, err := f.askSources(ctx, sources, request)
 	if err != nil {
 		return exchange{}, fmt.Errorf("fetch %s from other members: %w", request.Start, err)
 	}
+	f.affinity.observeReply(request, result)
 	f.gate.observeTransfer(feedplan.Transfer{
 		Peer: result.source.Name, ByteCount: feedplan.CountBytes(result.batches),
 		Duration: time.Since(startTime), RoundTrip: result.roundTrip, WasQueued: result.wasQueued,
@@ -240,6 +251,8 @@ func (e *exchange) runRequest(conn *transport.Conn, request fetchRequest, onFram
 			e.wasQueued = true
 		case kindArchiveFailure:
 			e.hasArchiveFailed = true
+		case kindArchiveRead:
+			e.isFromArchive = true
 		case kindPending, kindProbe:
 		case kindReply:
 			e.fetchReply, err = decodeFetchReply(frame.Payload)

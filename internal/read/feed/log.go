@@ -118,6 +118,7 @@ func New(config Config) *Log {
 		view:            feedplan.NewView(config.Committed, config.TailBytes),
 	}
 	l.fetcher = &fetcher{log: l, pool: connectionPool{dialer: config.Dialer}, gate: newGate(budgetBytes), hedger: feedplan.NewHedger()}
+	l.fetcher.affinity = newArchiveAffinity()
 	l.prefetcher = prefetcher{budget: l.readAheadBudget, readSpan: l.readSpan, pages: make(map[offsetSpan]*prefetchedPage)}
 	l.sharedFetcher = sharedFetcher{fetchBatches: l.fetchUnshared, maxBytes: budgetBytes}
 	l.SetStoredIndex(config.Committed.Index)

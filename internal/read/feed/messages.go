@@ -39,6 +39,7 @@ const (
 //	                 <-          kindQueued    repeated while the request waits for the send window
 //	                 <-          kindProbe     only before a paced reply
 //	                 <-          kindArchiveFailure  before the empty reply to a failed archive read
+//	                 <-          kindArchiveRead     before a reply from the archive, from wire version 4
 //	                 <-          kindReply
 //	kindAcknowledge  ->                        one for kindProbe, and one for the reply after it
 //
@@ -56,6 +57,7 @@ const (
 	kindAcknowledge
 	kindQueued
 	kindArchiveFailure
+	kindArchiveRead
 )
 
 func newKindError(kind transport.Kind) error {

@@ -54,6 +54,10 @@ const (
 	minPrefetchBytes = 128 << 10
 	// prefetchLifetime discards a page that no reader has asked for.
 	prefetchLifetime = time.Second
+	// A replay from the archive keeps its source within and between ranges of 2 to the power of affinityBits offsets.
+	affinityBits     = 18
+	maxAffinityCount = 256
+
 	// finalPassDuration ends a catch-up: a growing log is never reached exactly, but after a
 	// pass this short the remainder is small enough for replication.
 	finalPassDuration = 100 * time.Millisecond
