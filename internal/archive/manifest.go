@@ -148,8 +148,6 @@ func (w Writer) WriteManifest(ctx context.Context, manifest Manifest) error {
 }
 
 func (w Writer) putText(ctx context.Context, key, text string) error {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
 	if err := w.store.PutObject(ctx, key, objectstore.NewTextContents(text)); err != nil {
 		return newOutageError(w.store, err)
 	}

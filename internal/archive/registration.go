@@ -29,8 +29,6 @@ func (a *Archiver) registerVoter(ctx context.Context) error {
 
 // checkRegistrations fails unless a majority of the voters has registered in this store.
 func (w Writer) checkRegistrations(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
 	missingNames := slices.Clone(w.VoterNames)
 	if err := w.store.ListKeys(ctx, getRegistrationKey(w.ClusterID, ""), func(key string) {
 		missingNames = slices.DeleteFunc(missingNames, func(name string) bool { return key == getRegistrationKey(w.ClusterID, name) })

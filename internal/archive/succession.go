@@ -71,8 +71,6 @@ func (a *Archiver) listSuccessors(ctx context.Context, clusterID event.ClusterID
 		return nil
 	}
 	defer a.isListingSuccessors.Store(false)
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
 	return a.config.Store.ListKeys(ctx, getSuccessorDirectory(clusterID), func(key string) {
 		a.succession.mutex.Lock()
 		defer a.succession.mutex.Unlock()

@@ -35,8 +35,6 @@ func (a *Archiver) announceSuccession(ctx context.Context, clusterID event.Clust
 // in the parent's directory precedes one without, and of two with records, the lower ID precedes. A cluster decides only about itself,
 // because only its own lineage says which siblings it has superseded.
 func (a *Archiver) findPrecedingSibling(ctx context.Context, clusterID event.ClusterID, lineage Lineage) (event.ClusterID, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
 	_, overriddenIDs := a.listRecordedSuccessors()
 	hasRecord, siblingIDs := a.isSuccessionAnnounced.Load(), []string(nil)
 	if err := a.config.Store.ListKeys(ctx, getSuccessorDirectory(lineage.ParentID), func(key string) {

@@ -2,14 +2,11 @@ package archive
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/background"
 )
-
-var errStalled = fmt.Errorf("the transfer made no progress for %s", stallTimeout)
 
 func (x *objectIndex) computeRequiredRate() float64 {
 	first, last := x.blocks[0], x.getLastBlock()
@@ -23,11 +20,10 @@ type pacing struct {
 	class     background.Class
 }
 
-// transfer paces the bytes of one object, and ends its context when they stop moving.
+// transfer paces the bytes of one object.
 type transfer struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
-	stallTimer   *time.Timer
 	source       io.Reader
 	pacing       pacing
 	requiredRate float64
@@ -36,7 +32,6 @@ type transfer struct {
 func startTransfer(ctx context.Context, requiredRate float64, pacing pacing) *transfer {
 	t := &transfer{pacing: pacing, requiredRate: requiredRate}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
-	t.stallTimer = time.AfterFunc(stallTimeout, func() { t.cancel(errStalled) })
 	return t
 }
 
@@ -46,7 +41,6 @@ func (t *transfer) wrapReader(source io.Reader) io.Reader {
 }
 
 func (t *transfer) finish() {
-	t.stallTimer.Stop()
 	t.cancel(nil)
 }
 
@@ -55,7 +49,6 @@ func (t *transfer) Read(buffer []byte) (int, error) {
 		return 0, context.Cause(t.ctx)
 	}
 	length, err := t.source.Read(buffer[:min(len(buffer), transferStepBytes)])
-	t.stallTimer.Reset(stallTimeout)
 	if scheduler := t.pacing.scheduler; scheduler != nil {
 		// If the wait fails, the context ends a later Read.
 		_ = scheduler.WaitForBudget(t.ctx, background.Step{Class: t.pacing.class, ByteCount: length, RequiredRate: t.requiredRate})

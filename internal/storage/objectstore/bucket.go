@@ -1,21 +1,19 @@
 package objectstore
 
 import (
-	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
-
-	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 // bucketStore keeps objects below a prefix of an S3-compatible bucket.
@@ -24,8 +22,9 @@ type bucketStore struct {
 	bucket string
 	// prefix is empty or ends with a slash.
 	prefix string
-	// retriesThrottling is Config.RetriesThrottling.
-	retriesThrottling bool
+	// encryption is nil unless uploads must name their server-side encryption.
+	encryption encrypt.ServerSide
+	callPolicy
 }
 
 func formatPrefix(directory string) string {
@@ -34,12 +33,19 @@ func formatPrefix(directory string) string {
 
 func (b bucketStore) String() string { return "s3://" + b.bucket + "/" + b.prefix }
 
-// PutObject sends Content-MD5, which a bucket with Object Lock requires. The signature covers that
-// header, so the body needs no SHA-256.
+// PutObject sends Content-MD5, which a bucket with Object Lock requires, or CRC32C to a directory bucket, which refuses that.
+// The signature covers either header, so the body needs no SHA-256.
 func (b bucketStore) PutObject(ctx context.Context, key string, contents Contents) error {
-	_, err := b.client.PutObject(ctx, b.bucket, b.prefix+key, contents.NewReader(), contents.countBytes(), contents.computeMD5(), "",
-		minio.PutObjectOptions{DisableContentSha256: true})
-	return explainError(err)
+	options, digest := minio.PutObjectOptions{DisableContentSha256: true, ServerSideEncryption: b.encryption}, ""
+	if s3utils.IsS3ExpressBucket(b.bucket) {
+		options.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): contents.computeDigest(minio.ChecksumCRC32C.Hasher())}
+	} else {
+		digest = contents.computeDigest(md5.New())
+	}
+	return explainError(b.runCall(ctx, writeRetryDuration, func(attempt *call) error {
+		_, err := b.client.PutObject(attempt.ctx, b.bucket, b.prefix+key, requestBody{contents.NewReader(), attempt}, contents.countBytes(), digest, "", options)
+		return err
+	}))
 }
 
 func (b bucketStore) OpenRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
@@ -47,9 +53,14 @@ func (b bucketStore) OpenRange(ctx context.Context, key string, offset, length i
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, err
 	}
-	body, _, header, err := b.client.GetObject(ctx, b.bucket, b.prefix+key, options)
-	for deadline := time.Now().Add(readRetryDuration); b.waitForRetry(ctx, err, deadline); {
-		body, _, header, err = b.client.GetObject(ctx, b.bucket, b.prefix+key, options)
+	var body io.ReadCloser
+	var header http.Header
+	opened, err := b.beginCall(ctx, readRetryDuration, func(attempt *call) (err error) {
+		body, _, header, err = b.client.GetObject(attempt.ctx, b.bucket, b.prefix+key, options)
+		return err
+	})
+	if body = (responseBody{body, opened}); err != nil {
+		opened.finish()
 	}
 	switch response := minio.ToErrorResponse(err); {
 	case response.Code == minio.NoSuchKey:
@@ -66,25 +77,11 @@ func (b bucketStore) OpenRange(ctx context.Context, key string, offset, length i
 		body.Close()
 		return nil, fmt.Errorf("get %s: the reply does not start at byte %d; the endpoint and any proxy must support the Range header", key, offset)
 	}
-	return responseBody{ReadCloser: body, ctx: ctx}, nil
+	return body, nil
 }
 
 // DropCache does nothing, because the client has no cache.
 func (bucketStore) DropCache(string) error { return nil }
-
-// responseBody wraps the error of a closed connection, which would otherwise pass for a truncated object.
-type responseBody struct {
-	io.ReadCloser
-	ctx context.Context
-}
-
-func (r responseBody) Read(buffer []byte) (int, error) {
-	length, err := r.ReadCloser.Read(buffer)
-	if err != nil && !errors.Is(err, io.EOF) && r.ctx.Err() == nil {
-		err = fmt.Errorf("the connection closed during the reply: %w", unreadableError{err})
-	}
-	return length, err
-}
 
 // explainError adds the remedy to the replies whose own text lacks it.
 func explainError(err error) error {
@@ -97,53 +94,44 @@ func explainError(err error) error {
 	return err
 }
 
-// waitForRetry reports whether the request that returned err is to be repeated now.
-func (b bucketStore) waitForRetry(ctx context.Context, err error, deadline time.Time) bool {
-	return b.retriesThrottling && IsThrottled(err) && time.Now().Before(deadline) && notify.Sleep(ctx, throttlingRetryDelay/2+rand.N(throttlingRetryDelay))
-}
-
-// ListKeys resumes a throttled listing after its last key, because a long one would otherwise never end.
 func (b bucketStore) ListKeys(ctx context.Context, directory string, visit func(string)) error {
-	options := minio.ListObjectsOptions{Prefix: b.prefix + formatPrefix(directory), Recursive: true}
-	for deadline := time.Now().Add(listingRetryDuration); ; {
-		lastKey, err := b.listKeysOnce(ctx, options, visit)
-		if lastKey != "" {
-			options.StartAfter, deadline = lastKey, time.Now().Add(listingRetryDuration)
-		}
-		if !b.waitForRetry(ctx, err, deadline) {
-			return explainError(err)
-		}
-	}
+	return b.listObjects(ctx, minio.ListObjectsOptions{Prefix: b.prefix + formatPrefix(directory), Recursive: true}, visit)
 }
 
-func (b bucketStore) listKeysOnce(ctx context.Context, options minio.ListObjectsOptions, visit func(string)) (lastKey string, _ error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stallTimer := time.AfterFunc(listingStallTimeout, func() { cancel(fmt.Errorf("the listing made no progress for %s", listingStallTimeout)) })
-	defer stallTimer.Stop()
-	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-		if object.Err != nil {
-			return lastKey, cmp.Or(context.Cause(ctx), object.Err)
+// listObjects resumes a failed listing after its last key, because a long one might otherwise never end.
+func (b bucketStore) listObjects(ctx context.Context, options minio.ListObjectsOptions, visit func(string)) error {
+	var lastKey string
+	return explainError(b.runCall(ctx, listingRetryDuration, func(attempt *call) error {
+		// A page lists its directories after its objects, so such a listing starts again.
+		if options.Recursive {
+			options.StartAfter = lastKey
 		}
-		if stallTimer.Reset(listingStallTimeout); object.Key > options.StartAfter {
-			lastKey = object.Key
-			visit(strings.TrimPrefix(object.Key, b.prefix))
+		for object := range b.client.ListObjectsIter(attempt.ctx, b.bucket, options) {
+			if object.Err != nil {
+				return object.Err
+			}
+			if object.Key > options.StartAfter {
+				lastKey, attempt.hasProgress = object.Key, options.Recursive
+				attempt.runUntimed(func() { visit(strings.TrimPrefix(object.Key, b.prefix)) })
+			}
 		}
-	}
-	return lastKey, context.Cause(ctx) // The iterator ends silently when ctx does, and a partial list must not pass for the whole.
+		return attempt.ctx.Err() // The iterator ends silently when its context does, and a partial list must not pass for the whole.
+	}))
 }
 
-func (b bucketStore) ListDirectories(ctx context.Context) (names []string, _ error) {
-	_, err := b.listKeysOnce(ctx, minio.ListObjectsOptions{Prefix: b.prefix}, func(key string) {
+func (b bucketStore) ListDirectories(ctx context.Context) (names []string, err error) {
+	err = b.listObjects(ctx, minio.ListObjectsOptions{Prefix: b.prefix}, func(key string) {
 		if name, _, isDirectory := strings.Cut(key, "/"); isDirectory && !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	})
-	return names, explainError(err)
+	return names, err
 }
 
 func (b bucketStore) DeleteObject(ctx context.Context, key string) error {
-	if err := b.client.RemoveObject(ctx, b.bucket, b.prefix+key, minio.RemoveObjectOptions{}); err != nil {
+	if err := b.runCall(ctx, writeRetryDuration, func(attempt *call) error {
+		return b.client.RemoveObject(attempt.ctx, b.bucket, b.prefix+key, minio.RemoveObjectOptions{})
+	}); err != nil {
 		return fmt.Errorf("delete %s, which needs s3:DeleteObject: %w", key, err)
 	}
 	return nil

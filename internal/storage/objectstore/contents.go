@@ -1,8 +1,8 @@
 package objectstore
 
 import (
-	"crypto/md5"
 	"encoding/base64"
+	"hash"
 	"io"
 	"net"
 	"slices"
@@ -35,9 +35,8 @@ func (c Contents) countBytes() (size int64) {
 	return size
 }
 
-// computeMD5 returns the value of a Content-MD5 header.
-func (c Contents) computeMD5() string {
-	hash := md5.New()
+// computeDigest returns the value of a header with a checksum.
+func (c Contents) computeDigest(hash hash.Hash) string {
 	for _, part := range c.Parts {
 		hash.Write(part)
 	}

@@ -3,6 +3,8 @@ package objectstore
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"os"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -22,7 +24,7 @@ func (p keyProvider) RetrieveWithCredContext(*credentials.CredContext) (credenti
 
 func (p keyProvider) Retrieve() (credentials.Value, error) {
 	getValue := os.Getenv
-	missingKeysError := errors.New("an S3 archive needs keys; pass --archive-credentials FILE, or set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	missingKeysError := errors.New("an S3 archive needs keys; pass --archive-credentials FILE, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or add credentials=role to --archive")
 	if p.path != "" {
 		contents, err := os.ReadFile(p.path)
 		if err != nil {
@@ -43,4 +45,19 @@ func (p keyProvider) Retrieve() (credentials.Value, error) {
 		return credentials.Value{}, missingKeysError
 	}
 	return keys, nil
+}
+
+// selectKeyProvider contacts a metadata or token service only if the location asks for that, and only at the first request.
+func selectKeyProvider(query url.Values, credentialsFile, region string) (credentials.Provider, error) {
+	switch source, endpoint := query.Get("credentials"), query.Get("credentials_endpoint"); {
+	case source == "role" && credentialsFile != "":
+		return nil, errors.New("--archive has credentials=role, and --archive-credentials is set too; remove one of them")
+	case source == "role":
+		return &credentials.IAM{Endpoint: endpoint, Region: region, Client: &http.Client{Timeout: stallTimeout}}, nil
+	case source != "" || endpoint != "":
+		return nil, errors.New("--archive has an invalid source of credentials; use credentials=role with an optional credentials_endpoint, or neither")
+	}
+	keys := keyProvider{path: credentialsFile}
+	_, err := keys.Retrieve()
+	return keys, err
 }

@@ -39,7 +39,7 @@ func (d directoryStore) PutObject(_ context.Context, key string, contents Conten
 		return err
 	}
 	finalPath := filepath.Join(d.root, key)
-	if err := vfs.OS.MkdirAll(filepath.Dir(finalPath)); err != nil {
+	if err := d.createDirectories(path.Dir(key)); err != nil {
 		return err
 	}
 	// Two hosts may write one key at the same time.
@@ -52,6 +52,23 @@ func (d directoryStore) PutObject(_ context.Context, key string, contents Conten
 		return errors.Join(err, vfs.RemoveIfExists(vfs.OS, temporaryPath))
 	}
 	return vfs.RenameDurably(vfs.OS, temporaryPath, finalPath)
+}
+
+// createDirectories durably creates directory and its parents below the root. A recursive mkdir would also create a root that has just been unmounted.
+func (d directoryStore) createDirectories(directory string) error {
+	parent := d.root
+	for name := range strings.SplitSeq(directory, "/") {
+		child := filepath.Join(parent, name)
+		err := os.Mkdir(child, 0o700)
+		if err == nil {
+			err = vfs.OS.SyncDirectory(parent)
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		parent = child
+	}
+	return nil
 }
 
 // writeContents starts writeback at each step, so that the final sync delays no voter on the same disk.

@@ -1,17 +1,22 @@
 package objectstore
 
-import "time"
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/backoff"
+)
 
 // Requests and writes.
 const (
-	// maxAttempts covers one throttled reply to a read. Callers retry uploads, and after longer outages.
-	maxAttempts = 2
-	// With Config.RetriesThrottling, a request is repeated about every throttlingRetryDelay. readRetryDuration is below its callers' timeouts.
-	throttlingRetryDelay = time.Second
+	// stallTimeout ends a request that makes no progress. That of a command, which has Config.RetriesThrottling, is longer.
+	stallTimeout        = 15 * time.Second
+	commandStallTimeout = time.Minute
+	// With Config.RetriesThrottling, a throttled request is repeated for this long. readRetryDuration is below its callers' timeouts.
 	readRetryDuration    = 10 * time.Second
+	writeRetryDuration   = time.Minute
 	listingRetryDuration = 2 * time.Minute
-	// listingStallTimeout ends a listing whose next page does not arrive.
-	listingStallTimeout = time.Minute
 	// writeStepBytes bounds the memory of one upload to a directory.
 	writeStepBytes = 256 << 10
 )
+
+var retryBackoff = backoff.Policy{Min: 200 * time.Millisecond, Max: 2 * time.Second}
