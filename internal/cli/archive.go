@@ -12,7 +12,7 @@ import (
 )
 
 func newArchiveCommand() *cobra.Command {
-	return newCommandGroup("archive", "Work on an archive directly, without a running cluster", newArchiveReleaseCommand())
+	return newCommandGroup("archive", "Work on an archive directly, without a running cluster", newArchiveVerifyCommand(), newArchiveReleaseCommand())
 }
 
 func openArchiveReader(config objectstore.Config) (*archive.Reader, error) {
