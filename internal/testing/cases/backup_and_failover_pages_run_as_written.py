@@ -28,8 +28,8 @@ def run_block(block, expected_code=0):
 def run_backups_page(cluster, acknowledged):
     check_archive, back_up, stream, rehearse = read_blocks("backups.md")
     run_block(check_archive)
-    plan, stopped = json.loads(Path("plan.json").read_text()), next(voter for voter in cluster.voters if voter is not cluster.find_leader())
-    os.environ |= {"DATA": str(stopped.data_directory), "BACKUP": "backup", "CLUSTER_ID": plan["source_cluster_id"], "END_OFFSET": str(plan["end_offset"])}
+    verified, stopped = json.loads(Path("verified.json").read_text()), next(voter for voter in cluster.voters if voter is not cluster.find_leader())
+    os.environ |= {"DATA": str(stopped.data_directory), "BACKUP": "backup", "CLUSTER_ID": verified["cluster_id"], "END_OFFSET": str(verified["end_offset"])}
     stop_members([stopped], signal.SIGTERM)
     run_block(back_up)
     run_block(stream)
