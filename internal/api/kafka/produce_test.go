@@ -12,7 +12,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-	"golang.org/x/sync/semaphore"
 
 	kafkaproducer "github.com/quorlog/quorlog/internal/api/kafka/producer"
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
@@ -161,7 +160,7 @@ func TestInvalidBatchDoesNotMakeAnEarlierFailureFinal(t *testing.T) {
 			callbacks = append(callbacks, callback)
 		})
 		config.Registry = metrics.NewRegistry()
-		c := &connection{server: newServer(config), splitWindow: semaphore.NewWeighted(splitWindowBytes)}
+		c := &connection{server: newServer(config), splitWindow: newWindow(splitWindowBytes)}
 		c.memory.reservation = config.Backend.Resources.ClientMemory.NewReservation(nil)
 		t.Cleanup(c.memory.reservation.Release)
 		var responders []respondFunc
@@ -250,4 +249,26 @@ func FuzzDecodeProduce(f *testing.F) {
 			t.Errorf("decoded %+v, and kmsg %+v", decoded, reference)
 		}
 	})
+}
+
+func TestProducerContinuesAfterATrimOfItsLastBatch(t *testing.T) {
+	const startOffset = 7
+	log := servicetest.NewLog()
+	config, afterIDs := newConfig(log), make(chan string, 3)
+	config.Backend.GetLogStart = func() event.LogPosition { return event.LogPosition{EndOffset: startOffset} }
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		afterIDs <- request.After
+		log.Append(request, deadline, callback)
+	})
+	conn := dialNewServer(t, config)
+	result := conn.roundTrip(testBatch{sequence: 5}.buildRequest("a")).(*kmsg.ProduceResponse).Topics[0].Partitions[0]
+	if requireCode(t, result.ErrorCode, kerr.UnknownProducerID); result.LogStartOffset != startOffset || <-afterIDs == "" {
+		t.Fatalf("the refusal has the start offset %d, expected %d after a check of the predecessor", result.LogStartOffset, startOffset)
+	}
+	for sequence := range int32(2) {
+		conn.sendBatch(testBatch{epoch: 1, sequence: sequence}, "a").expectOffset(int64(sequence))
+		if after := <-afterIDs; after != "" {
+			t.Fatalf("batch %d depends on %q, which a trim may have removed", sequence, after)
+		}
+	}
 }

@@ -46,6 +46,7 @@ type server struct {
 	topology          topologyCache
 	coordinator       *kafkagroup.Coordinator
 	partitionEnds     partitionEnds
+	idleCursors       idleCursorQueue
 	metrics           *metrics.Kafka
 	refusalLog        refusalLog
 	pauses            pauseDetector
@@ -58,6 +59,8 @@ type server struct {
 	storedEnds *lru.Cache[string, kafkastate.Sequence]
 	// comparisonMemory covers the reads of compareResends. It is apart from ClientMemory, which the batches that wait for those reads can fill.
 	comparisonMemory *budget.Budget
+	// bulkWindow makes the connections with a backlog wait, before the append path refuses them for lack of memory.
+	bulkWindow window
 }
 
 func newServer(config Config) *server {
@@ -66,10 +69,11 @@ func newServer(config Config) *server {
 	s.bypassVerdicts, _ = lru.New[routingKey, bypassVerdict](maxTrackedClients)
 	s.storedEnds, _ = lru.New[string, kafkastate.Sequence](maxStoredEnds)
 	s.comparisonMemory = &budget.Budget{Limit: config.Backend.Resources.ClientMemory.Limit / comparisonMemoryDivisor, Granularity: budget.UnreservedBytes, EvictionAge: overloadTimeout}
+	s.bulkWindow = newWindow(config.Backend.Resources.ClientMemory.Limit / bulkWindowDivisor)
 	s.topology.inspectBroker = config.InspectBroker
 	s.Losses, s.SharedKeys = cmp.Or(s.Losses, new(LossReport)), cmp.Or(s.SharedKeys, new(SharedKeyDetector))
 	s.refusalLog.logger, s.refusalLog.byKind = config.Logger, map[[2]string]*refusalLogState{}
-	s.partitionEnds.finder = config.Backend.PartitionEndFinder
+	s.partitionEnds.finder, s.idleCursors = config.Backend.PartitionEndFinder, newIdleCursorQueue()
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{
 		Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned, Logger: config.Logger,
 	})
@@ -86,6 +90,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 	backgroundCtx, cancelBackground := context.WithCancel(ctx)
 	defer cancelBackground()
 	connections.Go(func() { s.coordinator.RunReconciliation(backgroundCtx) })
+	connections.Go(func() { s.runIdleCursorJobs(backgroundCtx) })
 	connections.Go(func() { s.pauses.runProbes(backgroundCtx) })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {

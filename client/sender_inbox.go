@@ -1,0 +1,75 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// senderInbox takes changes to the sender from goroutines of which there may be thousands. The waiters of
+// a mutex would be a FIFO queue, in which every call of a backlog expires and behind which replies wait.
+type senderInbox struct {
+	// All results are applied before the newest operations of calls.
+	results, calls operationStack
+	// hasConsumer is true while a goroutine is responsible for both stacks.
+	hasConsumer atomic.Bool
+}
+
+type operation struct {
+	change func(now time.Time)
+	next   *operation
+}
+
+// operationStack is a lock-free stack with one consumer at a time.
+type operationStack struct{ top atomic.Pointer[operation] }
+
+// post is run through stack, which is in the inbox. It may return before change has run.
+func (s *sender) post(stack *operationStack, change func(now time.Time)) {
+	posted := &operation{change: change, next: stack.top.Load()}
+	for !stack.top.CompareAndSwap(posted.next, posted) {
+		posted.next = stack.top.Load()
+	}
+	if !s.inbox.hasConsumer.Swap(true) && s.consumeInbox() {
+		go func() {
+			for s.consumeInbox() {
+			}
+		}()
+	}
+}
+
+// consumeInbox reports whether its caller is still the consumer.
+func (s *sender) consumeInbox() (isConsumer bool) {
+	s.run(func(now time.Time) {
+		inbox := &s.inbox
+		applyOperations(inbox.results.top.Swap(nil), now)
+		applyOperations(inbox.calls.popNewest(maxOperationCount), now)
+		inbox.hasConsumer.Store(false)
+		isConsumer = (inbox.results.top.Load() != nil || inbox.calls.top.Load() != nil) && !inbox.hasConsumer.Swap(true)
+	})
+	return isConsumer
+}
+
+// popNewest removes up to maxCount operations, and returns them as a stack.
+func (s *operationStack) popNewest(maxCount int) (newest *operation) {
+	for link := &newest; maxCount > 0; {
+		top := s.top.Load()
+		if top == nil {
+			break
+		}
+		if s.top.CompareAndSwap(top, top.next) {
+			*link, link, top.next = top, &top.next, nil
+			maxCount--
+		}
+	}
+	return newest
+}
+
+// applyOperations applies a stack from its bottom, which is the order of arrival.
+func applyOperations(top *operation, now time.Time) {
+	var oldest *operation
+	for top != nil {
+		top.next, oldest, top = oldest, top, top.next
+	}
+	for ; oldest != nil; oldest = oldest.next {
+		oldest.change(now)
+	}
+}
