@@ -22,6 +22,16 @@ var plantedBlockBugs = []struct {
 		"block", "TestInvalidFramesAreRejected"},
 	{plantedBug{"tag-omits-the-payload", "write/block/tag.go", "computeHash(a.payloadKey, request.Payload)", "a.payloadKey"},
 		"block", "TestRelayCannotChangeATaggedRun"},
+	{plantedBug{"gateway-trusts-its-relay", "write/forward/blocks.go", "isFromRelay && !f.isAuthentic(", "false && !f.isAuthentic("},
+		"forward", "TestForgedRelayReplyCausesDirectResend"},
+	{plantedBug{"relay-refuses-a-direct-copy", "write/forward/sent_blocks.go", " || current.isRelayed != isFromRelay", ""},
+		"forward", "TestRelayAnswersOnlyItsOwnCopies"},
+	{plantedBug{"repeated-refusal-answers-another-copy", "write/forward/sent_blocks.go", "answered.isAnswered = true", "owner.unansweredCount++"},
+		"forward", "TestRefusalIsRetriedWhileAnEarlierCopyIsUnanswered"},
+	{plantedBug{"run-answers-a-reused-attempt", "write/forward/attempt.go", "r.attempt.id != r.id", "r.attempt.id == 0"},
+		"forward", "TestRunGivesEachAppendItsOffsetsAlthoughOneHasExpired"},
+	{plantedBug{"relay-uses-an-intermediary", "write/forward/blocks.go", "if f.route.isDirect() {", "if f.route.exists() {"},
+		"forward", "TestAppendOfAPeerGoesOnlyToTheLeaderItself"},
 }
 
 func checkPlantedBlockBugs(t *testing.T) {

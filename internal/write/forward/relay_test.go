@@ -112,6 +112,9 @@ func TestRelayAnswersOnlyItsOwnCopies(t *testing.T) {
 	h.collectEffects()
 	for _, send := range append(sends, h.requireSends("a", "", "bulk")...) {
 		send.Voter = testRelay
+		if send.Request.Append.RequestID == "bulk" {
+			h.answerCopy(send, problem.Overloaded) // A refusal needs no tag.
+		}
 		h.answerRun(block.Run{Offset: 99}, send)
 	}
 	h.requirePending("confirmation")
