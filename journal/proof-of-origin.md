@@ -63,3 +63,8 @@ Neither failed in 22 and 20 runs on one or two CPUs, some beside four busy loops
 
 - `checkpoint_during_dns_outage_drops_running_voter` gave four voters 30 s to archive and remove 96 MB in segments of 1 MiB. It now appends 35 MB, and its timeout applies to each step of the removal.
 - `TestLaggingVoterKeepsEventsThatTheArchiveHasLost` killed a voter as soon as that was ready. Its log then ended at offset 103 of 106, and `restore` rightly reported that the log had continued. The test now waits for the disk.
+
+## Seeds
+
+On the final code, seeds 20,001 to 23,200 ran with and without an archive, and none of the 6,400 failed. Ten needed a remedy below level 4, and two the wipe of an image.
+None needed an attestation after an interrupted clone, which 200 of 17,500 did before. The simulator now gives a remedy only 10 s after the faults end.
