@@ -20,6 +20,15 @@ The copy's ID had the source's offset, which the resent batch does not keep. [Tw
 - *One lookup at a time took 56 s for 20,000 records.* A batch's IDs follow from its first line, so 256 lookups now run at once. Those records took 3.8, 5.8 and 8.8 s in three runs on CPUs that other tests shared.
   The command of v0.3.0, which makes no such lookup, took 0.1 to 0.3 s for 15,000. Events with their own request IDs need no lookup, and are as fast as before.
 
+  Two changes followed. An import into an empty log looks up only a form that it has itself stored, and lines are decoded up to 512 ahead, so that lookups overlap across batches. In seconds, on six CPUs:
+
+  | 200-byte records | v0.3.0 | Before | Now | Now, into an empty log |
+  |---|---|---|---|---|
+  | 20,000 in batches of 500 | 0.28 | 3.8 | 3.2, 3.0 | 0.27 |
+  | 2,000 in batches of 1 | 2.8 | 5.4 | 2.7, 2.7 | |
+
+  Large batches into a used log remain 11 times slower. Each lookup is a quorum round, and a connection has 64 at a time. A request that looks up many IDs would remove that, and was not built.
+
 The first version refused a resent record that followed its original in a concatenated file, as a gap in one append. A unit test found that.
 
 What remains involves the older form: a record that v0.3.0's command copied before the restore, and a copy of a copy that meets the other form in a third cluster. Neither has both the index and the offset.

@@ -55,8 +55,10 @@ A fleet with one ID behind a NAT that shows that gateway 8 addresses is routed a
 
 That gateway first counted every address that it had ever seen, so one client behind a NAT pool became a fleet (hang-1002). A member cannot tell that client from short-lived clients on many hosts,
 which the case of hang-831 has. A higher threshold or an expiry would only move the failure to larger pools or faster reconnections (reasoned).
-Now only open connections count, except for four libraries' default IDs, which keep the old rule. Short-lived clients with another common ID share a gateway while at most 7 hosts are connected at once.
-One client behind such a pool still counts as a fleet if it has a default ID, or if the gateway holds 8 of its connections, dead ones included.
+Now only open connections count. Four libraries' default IDs at first kept the old rule, because the case of hang-831 closed each connection at once. That was the same trace as one client behind a pool,
+so no rule could pass both, and the case was wrong: real clients stay connected to their leader, and clients that do not are no load. Its hosts now stay connected.
+The threshold rose from 8 to 16, because a process with a producer, a consumer and an admin client can have 8 connections to one gateway.
+A fleet with one ID behind a NAT pool remains routed by address. Its requests equal those of a fleet without a NAT.
 
 The key changes with the feature level, because old and new members would otherwise disagree throughout an upgrade.
 

@@ -37,6 +37,10 @@ A leader builds those for a moment after the rise, and when one append has thous
 | The true end, from a scan of all history | It needs the archive, and is lower than what v0.3.0 has reported and Java consumers have committed. |
 | The old search, with its window fixed at that offset | Chosen. It equals the last answer of v0.3.0, and stands still. A group that committed below the window keeps a constant lag until the next record. |
 
+That lag lasted for ever on a partition that is no longer used. Lowering the end, from a scan of all history, would make it fall. Instead the group's coordinator scans from the committed offset after an OffsetFetch,
+in the background and once, and moves the cursor to the first counted offset if the partition has no record in between. The consumer caused the same scan at each start.
+The write is conditional on the cursor's version and uses the requester's token, so a monitor that does not own the group changes nothing.
+
 A trim must start that search at the log's first offset. Dense offsets can start only where the counts are exact.
 
 ## Fetch
@@ -44,6 +48,9 @@ A trim must start that search at the log's first offset. Dense offsets can start
 A member caches the leader's answers, each of which proves that a partition has no record from its end to some end of the log. A stream past that end jumps there, without a scan.
 The member asks again after a seek, once a second, and when a consumer that is behind the log has passed the cached end. The first design asked only once a second.
 It could not then say whether such a consumer was at the end, and had to report a high watermark that later fell.
+
+That guess, the position plus 1, remained for a member whose leader did not answer within 500 ms, and so for any election after a pause. A Fetch now waits 1.5 s longer, once for each outage.
+Beyond that, the alternatives are worse (reasoned): the position or -1 tells `kcat -e` and franz-go programs that they have read everything, and an error stops reads from followers during an outage.
 
 `quorlog cursors`, the status and the alert `QuorlogCursorBehind` use the same ends. `cursors prune` took a lag of 0 for a running reader, which now holds only for the whole log.
 

@@ -1,7 +1,9 @@
 #!/usr/bin/env -S python3 -B
 """Steps: an idempotent sarama producer with the default retries sends 20,000 compressed records with request IDs, and runs only a tenth of the time.
 Its connection breaks three times. It may still be compressing a request for the broken connection after its backoff of 100 ms, and then closes the new one.
-Expected: the log has each record once. With CONTROL=1, the backoff is 3 s."""
+No broker sees the attempts that fail that way, so sarama can use up its retries.
+Expected: the log has no record twice, and lacks only as many as sarama reports as failed. With CONTROL=1, the backoff is 3 s and none may fail."""
+import re
 import signal
 import time
 from pathlib import Path
@@ -25,10 +27,13 @@ def check_producer_succeeds():
             producer.send_signal(signal_number)
             time.sleep(seconds)
     require(proxy.dropped_count == BREAK_COUNT, f"the connection broke {proxy.dropped_count} times")
-    expect(producer.returncode == 0, f"the producer failed: {get_last_line(Path('producer.log').read_text())}")
+    failure = re.search(r"Failed to deliver (\d+) messages", output := Path("producer.log").read_text())
+    expect(producer.returncode == 0 or failure and not IS_CONTROL, f"the producer failed: {get_last_line(output)}")
+    failed_count = int(failure[1]) if failure else 0
     stored = read_topic(cluster, "payments")
-    expect(len(stored) == len(set(stored)) == RECORD_COUNT, f"the log has {len(stored)} events with {len(set(stored))} of {RECORD_COUNT} records")
-    return f"the log has each of {RECORD_COUNT} records once"
+    expect(len(stored) == len(set(stored)) >= RECORD_COUNT - failed_count,
+           f"the log has {len(stored)} events with {len(set(stored))} of {RECORD_COUNT} records, and {failed_count} have failed")
+    return f"the log has {len(stored)} of {RECORD_COUNT} records once, and sarama reports {failed_count} as failed"
 
 
 run_case(check_producer_succeeds, go_programs=["sarama_request_ids"])
