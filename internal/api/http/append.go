@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -44,15 +43,17 @@ type pendingAppend struct {
 func startAppend(appender service.Appender, request event.Append, position chain.Position, deadline time.Time) *pendingAppend {
 	pending := new(pendingAppend)
 	pending.done.Add(1)
-	chain.Append(appender, request, position, deadline, func(receipt event.Receipt, err error) {
-		pending.result.receipt = receipt
-		if err != nil {
-			pending.result.failure = problem.ConvertForUser(err, problem.OutcomeUnknown)
-		}
-		pending.isDone.Store(true)
-		pending.done.Done()
-	})
+	chain.Append(appender, request, position, deadline, pending.finishAppend)
 	return pending
+}
+
+func (p *pendingAppend) finishAppend(receipt event.Receipt, err error) {
+	p.result = appendResult{receipt: receipt}
+	if err != nil {
+		p.result.failure = problem.ConvertForUser(err, problem.OutcomeUnknown)
+	}
+	p.isDone.Store(true)
+	p.done.Done()
 }
 
 // waitForResult needs no timer, because an Appender answers by the deadline.
@@ -87,18 +88,13 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 	if err := auth.GetGrant(request.Context()).AuthorizeAppend(&encoded); err != nil {
 		return err
 	}
-	conn, _ := request.Context().Value(connKey{}).(net.Conn)
-	encoded.IsCallerGone = newCloseCheck(conn)
-	result := h.appendEvent(encoded, time.Now().Add(getTimeout(request.Context())))
+	deadline := time.Now().Add(getTimeout(request.Context()))
+	result := startAppend(h.backend.Appender, getCaller(request).identify(encoded), chain.Position{}, deadline).waitForResult()
 	if result.failure != nil {
 		return result.failure
 	}
 	writeJSON(response, result.getStatusCode(), appendReceipt(make([]byte, 0, 64), result.receipt, false))
 	return nil
-}
-
-func (h *handler) appendEvent(request event.Append, deadline time.Time) appendResult {
-	return startAppend(h.backend.Appender, request, chain.Position{}, deadline).waitForResult()
 }
 
 // parseIdempotencyKey accepts a bare request ID, or one in double quotes with \" and \\ escapes.

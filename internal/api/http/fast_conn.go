@@ -13,13 +13,17 @@ import (
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/rawsocket"
 )
 
 // fastConn answers simple requests without net/http, at about half the CPU time for a gateway.
 type fastConn struct {
 	net.Conn
-	handler      *handler
-	isCallerGone func() bool
+	handler *handler
+	caller  caller
+	// pending and its bound method serve one request after another.
+	pending     pendingAppend
+	boundFinish service.AppendCallback
 	// received holds the unanswered bytes.
 	received, response []byte
 	// deadline is the read deadline.
@@ -32,7 +36,8 @@ type fastConn struct {
 
 // serveSimpleRequests returns what net/http must serve further, or nil if conn is finished.
 func serveSimpleRequests(conn net.Conn, h *handler) net.Conn {
-	c := &fastConn{Conn: bypassMonitorThread(conn), handler: h, isCallerGone: newCloseCheck(conn)}
+	c := &fastConn{Conn: rawsocket.WrapConn(conn), handler: h, caller: newCaller(conn)}
+	c.boundFinish = c.pending.finishAppend
 	stopInterrupt := context.AfterFunc(h.serving, c.interruptRead)
 	err := c.serveRequests()
 	// net/http explains a failed TLS handshake to a client that sent plain HTTP.
@@ -63,8 +68,10 @@ func (c *fastConn) serveRequests() error {
 			return errNotSimple // net/http finds the same error, and reports it.
 		}
 		c.received = c.received[:copy(c.received, c.received[request.byteCount:])]
-		c.skippableBytes, validated.IsCallerGone = maxTrailingLineEndBytes, c.isCallerGone
-		if err := c.writeResponse(c.handler.appendEvent(validated, deadline)); err != nil {
+		c.skippableBytes = maxTrailingLineEndBytes
+		c.pending.done.Add(1)
+		c.handler.backend.Append(c.caller.identify(validated), deadline, c.boundFinish)
+		if err := c.writeResponse(c.pending.waitForResult()); err != nil {
 			return err
 		}
 	}
@@ -148,7 +155,7 @@ func (c *fastConn) writeResponse(result appendResult) error {
 	buffer := strconv.AppendInt(append(body, "HTTP/1.1 "...), int64(statusCode), 10)
 	buffer = append(append(buffer, ' '), http.StatusText(statusCode)...)
 	buffer = append(append(buffer, "\r\nContent-Type: "...), contentType...)
-	if name, value := getRemedyField(statusCode); name != "" {
+	if name, value := getRemedyField(statusCode, result.failure); name != "" {
 		buffer = append(buffer, "\r\n"+name+": "+value...)
 	}
 	isLast := c.handler.backend.Drain.IsAnnounced() && len(c.received) == 0

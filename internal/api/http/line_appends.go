@@ -27,7 +27,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 		return err
 	}
 	lines := lineReader{decoders: h.backend.Resources.LineDecoders}
-	pipeline := newLinePipeline(h.backend, getTimeout(request.Context()))
+	pipeline := newLinePipeline(h.backend, getCaller(request), getTimeout(request.Context()))
 	pipelineBytes := 0
 	body := newPacedBody(response, request, func(int) int { return cap(lines.line) + lines.reader.Size() + pipelineBytes })
 	defer body.memory.Release()

@@ -49,6 +49,7 @@ func (l pendingLine) needsResend() bool {
 // both lines are in a chain that any failure of the first ends, or the second waits for the first's result.
 type linePipeline struct {
 	backend service.Backend
+	caller  caller
 	// timeout applies to the next line.
 	timeout time.Duration
 	results resultLog
@@ -76,8 +77,8 @@ type linePipeline struct {
 	position chain.Position
 }
 
-func newLinePipeline(backend service.Backend, timeout time.Duration) *linePipeline {
-	return &linePipeline{backend: backend, timeout: timeout, failedIDs: failedIDs{}, windowIDs: make(map[string]struct{})}
+func newLinePipeline(backend service.Backend, client caller, timeout time.Duration) *linePipeline {
+	return &linePipeline{backend: backend, caller: client, timeout: timeout, failedIDs: failedIDs{}, windowIDs: make(map[string]struct{})}
 }
 
 func (p *linePipeline) getHeldBytes() int {
@@ -147,7 +148,7 @@ func (p *linePipeline) startLine(request event.Append, hasDependent bool) pendin
 		p.position = chain.Position{ChainID: chain.NewID()}
 	}
 	p.lastAbsentID, p.position.SkipsConflict = "", !hasDependent
-	pending := startAppend(p.backend.Appender, chained, p.position, time.Now().Add(p.timeout))
+	pending := startAppend(p.backend.Appender, p.caller.identify(chained), p.position, time.Now().Add(p.timeout))
 	p.last = pendingLine{pendingAppend: pending, request: request, hasDependent: hasDependent, isSuccessor: isSuccessor}
 	return p.last
 }

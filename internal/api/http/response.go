@@ -12,10 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
-const (
-	retryAfterSeconds  = "1"
-	problemContentType = "application/problem+json"
-)
+const problemContentType = "application/problem+json"
 
 // jsonContentType is shared by all responses, to save an allocation for each append.
 var jsonContentType = []string{"application/json"}
@@ -44,10 +41,10 @@ func getStatusCode(code problem.Code) int {
 }
 
 // getRemedyField returns the header field that accompanies statusCode, or empty strings.
-func getRemedyField(statusCode int) (name, value string) {
+func getRemedyField(statusCode int, failure *problem.Error) (name, value string) {
 	switch statusCode {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		return "Retry-After", retryAfterSeconds
+		return "Retry-After", strconv.Itoa(max(1, int((failure.RetryDelay+time.Second-1)/time.Second)))
 	case http.StatusUnauthorized:
 		return "WWW-Authenticate", "Bearer"
 	}
@@ -56,7 +53,7 @@ func getRemedyField(statusCode int) (name, value string) {
 
 func writeProblem(response http.ResponseWriter, request *http.Request, statusCode int, failure *problem.Error) {
 	response.Header().Set("Content-Type", problemContentType)
-	if name, value := getRemedyField(statusCode); name != "" {
+	if name, value := getRemedyField(statusCode, failure); name != "" {
 		response.Header().Set(name, value)
 	}
 	if statusCode == http.StatusUnauthorized {

@@ -8,15 +8,11 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
-
-var errDraining = problem.Errorf(problem.NoQuorum, "this member is shutting down; retry through another member")
 
 // connection is the state of one client. While it is idle, only its receiving goroutine exists.
 type connection struct {
@@ -33,6 +29,9 @@ type connection struct {
 	idBuffer           [binary.MaxVarintLen64]byte
 	// hasBufferedRequest is true while another request is already received, so more replies are due.
 	hasBufferedRequest atomic.Bool
+	// isFlushScheduled is true while the connection is in the queue of the server's flusher, which owns nextToFlush.
+	isFlushScheduled atomic.Bool
+	nextToFlush      *connection
 	// watchesDrain is true once the client has asked for clientproto.KindDraining.
 	watchesDrain atomic.Bool
 
@@ -132,62 +131,4 @@ func (c *connection) answerPing(id clientproto.CorrelationID) {
 		}
 	}
 	c.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: id})
-}
-
-func (c *connection) startAppend(id clientproto.CorrelationID, request event.Append, link chain.Position, deadline time.Time) {
-	// Drain sets isDraining and then takes the mutex, so it sees every append that is accepted here.
-	c.mutex.Lock()
-	if c.server.isDraining.Load() {
-		c.mutex.Unlock()
-		c.sendError(id, errDraining, problem.NoQuorum)
-		return
-	}
-	c.hasAppended = true
-	c.pendingAppendCount++
-	c.mutex.Unlock()
-	request.ConnectionID = c.id
-	c.omitTrimmedPredecessor(&request, link)
-	chain.DetachIfDependent(&request, link)
-	chain.Append(c.server.backend.Appender, request, link, deadline, func(receipt event.Receipt, err error) {
-		c.finishAppend(id, receipt, err)
-	})
-}
-
-func (c *connection) finishAppend(id clientproto.CorrelationID, receipt event.Receipt, err error) {
-	reply := clientproto.Reply{Kind: clientproto.KindReceipt, ID: id, Receipt: receipt}
-	if err != nil {
-		reply.Kind, reply.Problem = clientproto.KindProblem, problem.ConvertForUser(err, problem.OutcomeUnknown)
-		c.conn.CopyNextFrames()
-	}
-	c.queueReply(&reply)
-	c.mutex.Lock()
-	c.pendingAppendCount--
-	hasPendingAppend := c.pendingAppendCount > 0
-	if !hasPendingAppend && c.answered != nil {
-		close(c.answered)
-		c.answered = nil
-	}
-	c.mutex.Unlock()
-	c.flushReplies(hasPendingAppend)
-}
-
-// waitUntilAnswered waits until the kernel has the reply to every accepted append.
-func (c *connection) waitUntilAnswered(ctx context.Context) {
-	c.mutex.Lock()
-	if c.pendingAppendCount > 0 && c.answered == nil {
-		c.answered = make(chan struct{})
-	}
-	answered, hasAppended := c.answered, c.hasAppended
-	c.mutex.Unlock()
-	if answered != nil {
-		select {
-		case <-answered:
-		case <-c.conn.Context().Done():
-		case <-ctx.Done():
-		}
-	}
-	// The queue of a connection that only reads may never be empty, and holds no receipt.
-	if hasAppended {
-		_ = c.conn.WaitForQueue(ctx, 0) // After an error nothing more can be delivered.
-	}
 }

@@ -64,7 +64,7 @@ func (c *connection) queueReply(reply *clientproto.Reply) {
 // replies of a burst share one write.
 func (c *connection) flushReplies(hasPendingAppend bool) {
 	if hasPendingAppend || c.hasBufferedRequest.Load() {
-		c.conn.FlushAsync()
+		c.server.flusher.scheduleFlush(c)
 	} else {
 		c.conn.Flush()
 	}

@@ -24,6 +24,7 @@ type Server struct {
 	discovery        discoveryCache
 	cpu              budget.CPUSaturation
 	readSlots        chan struct{}
+	flusher          replyFlusher
 	lateAppends      lateAppendBudget
 	isDraining       atomic.Bool
 	lastConnectionID atomic.Uint32

@@ -9,6 +9,8 @@ const readSlotCount = 32
 const (
 	// maxConcurrentFinds bounds the goroutines of one connection.
 	maxConcurrentFinds = 64
+	// flushesPerGoroutine queued connections, about 300 µs of writes, start another goroutine of the replyFlusher.
+	flushesPerGoroutine = 32
 	// progressBytes is the part of a page that a client must accept to postpone its eviction.
 	progressBytes = 256 << 10
 	// discoveryAddressesPerRole leaves one sample in 43 million without a live member when a third have failed.

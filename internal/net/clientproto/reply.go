@@ -1,6 +1,7 @@
 package clientproto
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -68,7 +69,7 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 	encoder.PutUvarint(uint64(r.ID))
 	switch r.Kind {
 	case KindReceipt:
-		r.Receipt.Encode(&encoder)
+		return conn.Queue(r.Kind, AppendReceipt(encoder.Buffer[:0], r.ID, r.Receipt))
 	case KindDraining:
 		encodeDuration(&encoder, r.MoveSpread)
 	case KindDocument:
@@ -98,6 +99,17 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 		return conn.Queue(r.Kind, parts...)
 	}
 	return conn.Queue(r.Kind, encoder.Buffer)
+}
+
+// MaxReceiptBytes bounds what AppendReceipt appends.
+const MaxReceiptBytes = 3*binary.MaxVarintLen64 + 1
+
+// AppendReceipt appends the payload of a reply of KindReceipt to buffer.
+func AppendReceipt(buffer []byte, id CorrelationID, receipt event.Receipt) []byte {
+	encoder := wire.Encoder{Buffer: buffer}
+	encoder.PutUvarint(uint64(id))
+	receipt.Encode(&encoder)
+	return encoder.Buffer
 }
 
 // DecodeReply decodes a frame, which the result aliases. For a page it verifies the checksums,

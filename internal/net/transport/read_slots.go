@@ -24,6 +24,13 @@ func (c *Conn) acquireReadSlot() error {
 	if r.readSlots == nil {
 		return nil
 	}
+	// The select below locks both channels.
+	select {
+	case r.readSlots <- struct{}{}:
+		r.hasReadSlot = true
+		return nil
+	default:
+	}
 	select {
 	case r.readSlots <- struct{}{}:
 		r.hasReadSlot = true

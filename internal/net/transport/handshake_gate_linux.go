@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/net/rawsocket"
 	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
@@ -64,7 +65,7 @@ type gatedListener struct{ net.Listener }
 
 func (l gatedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return &gatedConn{Conn: conn}, err
+	return &gatedConn{Conn: rawsocket.WrapConn(conn)}, err
 }
 
 // NewTLSListener returns a listener of *tls.Conn for the APIs that have their own port. It
