@@ -30,6 +30,8 @@ A credit that grows by two days for each day of uptime was the first idea. Unbou
 The ledger instead holds the time that the retention has reached, which advances by at most twice the uptime toward the agreed time minus the retention. Nothing accumulates.
 Letting it jump to the oldest remaining event at each step looked harmless, but removes one batch at each step: 144 days of a log with one batch a day, in one day. It jumps only once, when the retention is set.
 
+The same leak came back through the trim's own timestamp, found by reading: the trim ended with the batch before the first kept event, often one of the ledger's own, so it crossed each idle period. It now ends with a batch of events.
+
 The grace period uses the same uptime. A tick counts at most 2 s, so a suspended machine adds nothing.
 
 ## Deletion

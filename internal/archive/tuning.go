@@ -137,8 +137,8 @@ const (
 	maxConcurrentDeletions = 8
 )
 
-// deletionBackoff separates the passes that have failed or that another cluster blocks. Each may list the whole archive.
-var deletionBackoff = backoff.Policy{Min: time.Second, Max: 10 * time.Minute}
+// deletionBackoff separates the passes that have failed or that another cluster blocks. Those take only a few requests.
+var deletionBackoff = backoff.Policy{Min: time.Second, Max: 30 * time.Second}
 
 // Scrubbing.
 const (

@@ -76,7 +76,7 @@ func (l Ledger) NeedsFirstTime(input Input) bool { return input.hasRetention() &
 // IsDue reports whether to write the result of Advance now. An idle cluster without a retention or a pending trim writes nothing.
 func (l Ledger) IsDue(input Input) bool {
 	return input.hasRetention() && input.Uptime >= min(input.Retention/stepCount, maxStepDuration) ||
-		input.hasRetention() != (l.RetentionTime != 0) ||
+		input.hasRetention() != (l.RetentionTime != 0) && input.AgreedTime != 0 ||
 		l.admitsTrim(input) ||
 		len(l.Pending) > 0 && input.Uptime >= min(input.GracePeriod/stepCount, maxStepDuration)
 }

@@ -98,9 +98,12 @@ func checkCacheLogPosition(ctx context.Context, log *feed.Log, cacheLogPosition 
 
 func (s *cacheStore) copyBatches(ctx context.Context, log *feed.Log) error {
 	var skipEndTime, warningTime time.Time
+	var removedIndex event.Index
 	for next := s.LogPosition().Index + 1; ctx.Err() == nil; {
 		log.SetStoredIndex(s.LogPosition().Index)
-		_ = s.RemovePrefix(log.GetStart()) // The next iteration repeats a failed removal.
+		if start := log.GetStart(); start.Index > removedIndex && s.RemovePrefix(start) == nil {
+			removedIndex = start.Index
+		}
 		readCtx, cancel := context.WithTimeout(ctx, idleInterval)
 		batches, err := log.ReadRecentBatches(readCtx, next, maxWriteBytes)
 		if cancel(); errors.Is(err, context.DeadlineExceeded) {

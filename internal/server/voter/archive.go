@@ -32,6 +32,8 @@ type tieredLog struct {
 	archiver *archive.Archiver
 	// trim is the latest one that this voter has compared with its committed log, or nil.
 	trim atomic.Pointer[logstate.Trim]
+	// trimCheckTerm is the last term in which waitForEarlierTrims has finished.
+	trimCheckTerm atomic.Uint64
 	// retentionWarning, unless nil, is why the latest trim of this leader's retention was incomplete.
 	retentionWarning atomic.Pointer[string]
 	// checkpointer is nil without --archive.

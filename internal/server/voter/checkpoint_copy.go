@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
@@ -78,6 +79,7 @@ func (s *storage) readCatchUpState(ctx context.Context) catchUpState {
 	return catchUpState{
 		commitIndex: summary.Commit.Index, stagedBytes: stagedBytes, stagedSource: raft.VoterID(c.listAssignments().FindSlot(sourceName)),
 		indexBytes: s.store.MeasureIndexBytes(), leader: summary.Leader, peers: peers, hasMajority: len(peers) >= c.voterCount/2,
+		hasNoArchive: c.tieredLog.archiver == nil && c.tieredLog.listEntry(archive.StateKey) == nil,
 	}
 }
 

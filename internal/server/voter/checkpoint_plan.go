@@ -30,6 +30,8 @@ type catchUpState struct {
 	peers      []peerRange
 	// hasMajority is true if peers and this voter are a majority.
 	hasMajority bool
+	// hasNoArchive means that a trim has made the gap, so no source can replay it.
+	hasNoArchive bool
 }
 
 func (s *catchUpState) hasGap() bool { return !isContinuedByPeers(s.commitIndex, s.peers) }
@@ -69,7 +71,7 @@ func (p *checkpointPlanner) planCheckpoint(state catchUpState, elapsed time.Dura
 		isNeeded = state.hasGap() || state.indexBytes == 0 && p.stallDuration < sourceTimeout+minStallTimeout
 	case state.hasGap() && len(candidates) > 0:
 		p.hasDiverged = p.hasDiverged || isDiverging
-		p.isReplaying = !p.hasDiverged && p.prefersReplay(candidates[0].gapBytes, state.indexBytes)
+		p.isReplaying = !state.hasNoArchive && !p.hasDiverged && p.prefersReplay(candidates[0].gapBytes, state.indexBytes)
 		isNeeded = !p.isReplaying
 	}
 	for _, candidate := range candidates {

@@ -28,7 +28,11 @@ func (l leaderService) ConfirmCommit(ctx context.Context) (event.LogPosition, er
 	if err != nil {
 		return event.LogPosition{}, problem.Errorf(problem.NoQuorum, "no majority of voters confirmed the leader in time; retry later")
 	}
-	return read.GetResult(&summary)
+	commit, err := read.GetResult(&summary)
+	if err == nil {
+		c.tieredLog.waitForEarlierTrims(ctx, commit)
+	}
+	return commit, err
 }
 
 // FindRequest implements service.RequestFinder.

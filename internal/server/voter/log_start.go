@@ -3,12 +3,16 @@ package voter
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
+
+// trimCheckTimeout bounds what waitForEarlierTrims adds to the first reads of a term. They normally wait for microseconds.
+const trimCheckTimeout = 250 * time.Millisecond
 
 func (t *tieredLog) getTrim() logstate.Trim {
 	if trim := t.trim.Load(); trim != nil {
@@ -42,9 +46,26 @@ func (t *tieredLog) followTrims(ctx context.Context) {
 			continue
 		}
 		c.pipeline.SetStart(trim.Last)
-		t.trim.Store(&trim)
 		t.host.Uplink.ObserveLogStart(trim.Last)
+		t.trim.Store(&trim)
 		c.state.RequestCheckpoint()
+	}
+}
+
+// waitForEarlierTrims precedes a leader's confirmation of commit, which states the start of the log. The first ones of a term wait until
+// followTrims has the trims of earlier terms. They give up after trimCheckTimeout, because a state that is being rebuilt must not stop reads.
+func (t *tieredLog) waitForEarlierTrims(ctx context.Context, commit event.LogPosition) {
+	if event.Term(t.trimCheckTerm.Load()) == commit.Term {
+		return
+	}
+	checkCtx, cancel := context.WithTimeout(ctx, trimCheckTimeout)
+	defer cancel()
+	state := t.consensus.state
+	_ = state.WaitUntil(checkCtx, func(machine *logstate.Machine) bool { return machine.LogPosition().Index >= commit.Index }) // The timeout ends the wait below too.
+	for t.getLogStart().Index < state.GetTrim().Last.Index && notify.Sleep(checkCtx, time.Millisecond) {
+	}
+	if ctx.Err() == nil {
+		t.trimCheckTerm.Store(uint64(commit.Term))
 	}
 }
 

@@ -64,10 +64,8 @@ func (t *tieredLog) describeRetention(uptime time.Duration) trimplan.Input {
 func (t *tieredLog) advanceLedger(ctx context.Context, ledger trimplan.Ledger, version event.Index, input trimplan.Input) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
-	if startOffset := input.Trim.Last.EndOffset; ledger.NeedsFirstTime(input) && startOffset < t.consensus.log.LogPosition().EndOffset {
-		if first, err := t.ReadBatchAt(ctx, startOffset); err == nil {
-			input.FirstTime = first.Timestamp()
-		}
+	if ledger.NeedsFirstTime(input) {
+		input.FirstTime = t.findFirstTime(ctx, input.Trim.Last.EndOffset)
 	}
 	advanced := ledger.Advance(input)
 	if !advanced.IsEqual(ledger) {
@@ -86,4 +84,16 @@ func (t *tieredLog) advanceLedger(ctx context.Context, ledger trimplan.Ledger, v
 		}
 	}
 	t.retentionWarning.Store(warning)
+}
+
+// findFirstTime returns the timestamp of the event at startOffset, the log's last timestamp if it has no event, or 0 after a failure.
+func (t *tieredLog) findFirstTime(ctx context.Context, startOffset event.Offset) event.Timestamp {
+	if end := t.consensus.log.LogPosition(); end.EndOffset <= startOffset {
+		return end.Timestamp
+	}
+	first, err := t.ReadBatchAt(ctx, startOffset)
+	if err != nil {
+		return 0
+	}
+	return first.Timestamp()
 }

@@ -93,7 +93,7 @@ func (t *tieredLog) planTrim(ctx context.Context, request service.TrimRequest) (
 		offset = result.BlockingCursors[0].NextOffset
 	}
 	if offset > previousOffset {
-		if last, err = t.findLastBatchBefore(ctx, offset, commit); err != nil {
+		if last, err = t.findLastBatchBefore(ctx, offset, previousOffset); err != nil {
 			return last, result, err
 		}
 		result.StartOffset = max(last.EndOffset, previousOffset)
@@ -125,22 +125,26 @@ func (t *tieredLog) resolveTrimOffset(ctx context.Context, request service.TrimR
 	return min(page.From, commit.EndOffset), err
 }
 
-// findLastBatchBefore returns a batch that ends at the first offset of the batch with offset, or else commit.
-func (t *tieredLog) findLastBatchBefore(ctx context.Context, offset event.Offset, commit event.LogPosition) (event.LogPosition, error) {
-	if offset == commit.EndOffset {
-		return commit, nil
+// findLastBatchBefore returns the last batch with events that ends at or before offset, or zero if that is trimmed. A later batch
+// without events would give the trim a later timestamp, and so let a retention cross each idle period of the log at once.
+func (t *tieredLog) findLastBatchBefore(ctx context.Context, offset, startOffset event.Offset) (event.LogPosition, error) {
+	batch, err := t.ReadBatchAt(ctx, offset-1)
+	if err == nil && batch.EndOffset() > offset {
+		if batch.FirstOffset() <= startOffset {
+			return event.LogPosition{}, nil
+		}
+		batch, err = t.ReadBatchAt(ctx, batch.FirstOffset()-1)
 	}
-	batch, err := t.ReadBatchAt(ctx, offset)
-	if err != nil || batch.FirstOffset() <= t.getLogStart().EndOffset {
+	if err != nil {
 		return event.LogPosition{}, err
 	}
-	return t.consensus.log.AwaitLogPosition(ctx, batch.Index()-1)
+	return batch.LogPosition(), nil
 }
 
 // estimateTrimmedBytes counts only this voter's disk if the archive does not answer.
 func (t *tieredLog) estimateTrimmedBytes(ctx context.Context, from, end event.Offset) (byteCount int64) {
 	if t.archiver != nil && from < min(end, t.Base().EndOffset) {
-		ctx, cancel := context.WithTimeout(ctx, planInterval)
+		ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout/2)
 		defer cancel()
 		fromBytes, fromError := t.archiver.MeasureBytesBefore(ctx, from)
 		if endBytes, err := t.archiver.MeasureBytesBefore(ctx, min(end, t.Base().EndOffset)); fromError == nil && err == nil {

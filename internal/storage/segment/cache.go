@@ -262,9 +262,19 @@ func (c *Cache) Close() error {
 	return c.sealSegment()
 }
 
-// RemovePrefix removes the segments, other than the last, that have no batch after last. It must not overlap Append.
+// RemovePrefix removes the segments that have no batch after last. It must not overlap Append.
 func (c *Cache) RemovePrefix(last event.LogPosition) error {
-	for range countSegmentsThrough(c.segments, last) {
+	for len(c.segments) > 0 && c.segments[0].previous.Index < last.Index {
+		// A hole may follow a segment, so only a read shows where it ends.
+		if len(c.segments) == 1 || c.segments[1].previous.Index > last.Index {
+			isReached := func(position event.LogPosition) bool { return position.Index > last.Index }
+			if _, err := c.ReadInto(nil, isReached, last.Index+1, 1); !errors.Is(err, ErrNotStored) {
+				return err
+			}
+		}
+		if len(c.segments) == 1 {
+			c.writer.closeFile()
+		}
 		if err := c.removeFirstSegment(); err != nil {
 			return err
 		}

@@ -132,3 +132,27 @@ func TestCacheWritesBackSteadilyAndNeverSyncs(t *testing.T) {
 		}
 	}
 }
+
+func TestCacheRemovesExactlyTheSegmentsThatATrimCovers(t *testing.T) {
+	t.Parallel()
+	log := ExtendLog(nil, 1, 60, 0)
+	rapid.Check(t, func(t *rapid.T) {
+		cache, stored := openTestCache(t, vfs.NewMemory(), 1<<20), map[int]bool{}
+		for i := range len(log) - 1 {
+			if stored[i] = i == 0 || rapid.IntRange(0, 3).Draw(t, "hole") > 0; stored[i] {
+				RequireNoError(t, cache.Append(log[i:i+1]))
+			}
+		}
+		trimmedCount := rapid.IntRange(1, len(log)-1).Draw(t, "trimmedCount")
+		RequireNoError(t, cache.RemovePrefix(log[trimmedCount-1].LogPosition()))
+		RequireNoError(t, cache.Append(log[len(log)-1:]))
+		// Each run of batches without a hole is one segment.
+		stored[len(log)-1] = true
+		for i, isKept := len(log)-1, true; i >= 0; i-- {
+			isKept = stored[i] && (i >= trimmedCount || isKept && trimmedCount < len(log)-1)
+			if _, err := cache.Read(log[i].Index(), maxIndex, 1); (err == nil) != isKept {
+				t.Fatalf("after a trim of %d batches, batch %d returned %v", trimmedCount, i+1, err)
+			}
+		}
+	})
+}
