@@ -99,7 +99,7 @@ func Open(config Config) (*Host, error) {
 		Dialer:            h.Dialer,
 		IsVoter:           config.Role == service.RoleVoter,
 		FindVoterProcess:  config.FindVoterProcess,
-		ListGateways:      func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
+		ListGateways:      h.listGateways,
 		RelayMode:         config.RelayMode,
 		MaxPendingBytes:   int(config.Memory.PendingBytes),
 		ClientWindowBytes: int(config.ClientWindowBytes),
@@ -126,6 +126,13 @@ func Open(config Config) (*Host, error) {
 		}
 	})
 	return h, nil
+}
+
+func (h *Host) listGateways() (all, zonePeers []service.Endpoint) {
+	if h.Config.Zone != "" {
+		zonePeers = h.Membership.GroupEndpointsByZone(service.RoleGateway)[h.Config.Zone]
+	}
+	return h.ListEndpoints(service.RoleGateway), zonePeers
 }
 
 func (h *Host) reportSlowness(evidence string) {

@@ -68,7 +68,7 @@ func (r *run) findBusiestRelay() (relayName string, userNames []string) {
 	}
 	users := map[string][]string{}
 	for _, gateway := range gateways {
-		if name := forward.SelectRelay(gateway.Name, gateways).Name; name != "" {
+		if name := forward.SelectRelay(gateway.Name, gateways, nil).Name; name != "" {
 			if users[name] = append(users[name], gateway.Name); len(users[name]) > len(userNames) {
 				relayName, userNames = name, users[name]
 			}

@@ -121,6 +121,12 @@ func TestIndexesEqualTheLogAfterCrashesUnderLoad(t *testing.T) {
 				target := drawElement(s.random, s.voters...)
 				// A stalled disk postpones the flush, so that the crash can interrupt it.
 				target.disk.isStalled = true
+				if !s.runUntil(time.Second, target.intake.index.IsMaintenanceDue) {
+					// The index has fallen behind the memory's tail, and needs batches that the stalled disk lacks.
+					target.disk.isStalled = false
+					s.runFor(recoveryDelay)
+					target.disk.isStalled = true
+				}
 				s.waitUntil("an index flush is due", target.intake.index.IsMaintenanceDue)
 				target.disk.interruptAfter(operationCount, target.maintainIndex)
 				drawElement(s.random, target.restartProcess, target.rebootHost)()

@@ -122,11 +122,15 @@ func TestEqualSeedsGiveEqualMeasurementsOfEveryFault(t *testing.T) {
 }
 
 // After 3 s, the gateways' queues have only just reached the wait at which refusals start. After 6 s, they must have started.
+// The links carry two copies of the load. Forwarders therefore just keep up, and four copies take twice the capacity.
 func TestOverloadCausesRefusalsAndNoElection(t *testing.T) {
-	for duration, maxWaitWithoutRefusals := range map[time.Duration]time.Duration{3 * time.Second: 1500 * time.Millisecond, 6 * time.Second: 0} {
-		for _, measured := range runExperiment(t, Experiment{FaultName: "overload", AppendsPerSecond: 500, WarmUp: time.Second, Duration: duration}, 1, 4) {
-			if measured.RetryCount == 0 && measured.WorstWait >= maxWaitWithoutRefusals || measured.LeaderChangeCount > 0 || measured.FalseDeathCount > 0 {
-				t.Errorf("in %v, measured %+v; expected refusals or waits under %v, no leader change and no false death", duration, measured, maxWaitWithoutRefusals)
+	for fanOut, maxWaitWithoutRefusals := range map[FanOut]time.Duration{FanOutAdaptive: 1500 * time.Millisecond, FanOutDirect: 0} {
+		for _, duration := range []time.Duration{3 * time.Second, 6 * time.Second} {
+			experiment := Experiment{FaultName: "overload", AppendsPerSecond: 500, WarmUp: time.Second, Duration: duration, FanOut: fanOut}
+			for _, measured := range runExperiment(t, experiment, 1, 4) {
+				if measured.RetryCount == 0 && measured.WorstWait >= maxWaitWithoutRefusals || measured.LeaderChangeCount > 0 || measured.FalseDeathCount > 0 {
+					t.Errorf("%+v measured %+v; expected refusals or waits under %v, no leader change and no false death", experiment, measured, maxWaitWithoutRefusals)
+				}
 			}
 		}
 	}

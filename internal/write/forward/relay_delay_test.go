@@ -92,13 +92,13 @@ func TestDeferredAppendIsNotOverdueAtTheRelay(t *testing.T) {
 
 func TestUnusableRelayIsReplacedForAWhile(t *testing.T) {
 	gateways := makeGateways(200, 200)
-	self := gateways[slices.IndexFunc(gateways, func(gateway service.Endpoint) bool { return SelectRelay(gateway.Name, gateways).Name != "" })].Name
+	self := gateways[slices.IndexFunc(gateways, func(gateway service.Endpoint) bool { return SelectRelay(gateway.Name, gateways, nil).Name != "" })].Name
 	var avoidance RelayAvoidance
 	var selected string
-	firstChoice, unusableSeconds := SelectRelay(self, gateways).Name, 0
+	firstChoice, unusableSeconds := SelectRelay(self, gateways, nil).Name, 0
 	for second := range 120 {
 		avoidedNames := avoidance.ObserveRelay(clock.Instant(0).Add(time.Duration(second)*time.Second), selected, selected != firstChoice)
-		if selected = SelectRelay(self, gateways, avoidedNames...).Name; selected == "" {
+		if selected = SelectRelay(self, gateways, nil, avoidedNames...).Name; selected == "" {
 			t.Fatalf("no relay is selected after %d s", second)
 		} else if selected == firstChoice {
 			unusableSeconds++

@@ -17,10 +17,11 @@ type relayCandidate struct {
 
 // SelectRelay returns the relay of the gateway called self. It returns the zero Endpoint if self
 // is a relay, is not among gateways, or avoids every relay. Gateways with the same list agree on the set of relays.
+// It prefers a relay on its own host, and then one of zonePeers, which are the gateways of its zone, sorted by name.
 //
 // The hosts with the most gateways get the relays, because a hop within a host costs no packet.
 // Rendezvous hashing assigns the gateways, so that a change of one relay moves few of the others.
-func SelectRelay(self string, gateways []service.Endpoint, avoidedNames ...string) service.Endpoint {
+func SelectRelay(self string, gateways, zonePeers []service.Endpoint, avoidedNames ...string) service.Endpoint {
 	selfIndex := slices.IndexFunc(gateways, func(gateway service.Endpoint) bool { return gateway.Name == self })
 	if selfIndex < 0 {
 		return service.Endpoint{}
@@ -33,8 +34,14 @@ func SelectRelay(self string, gateways []service.Endpoint, avoidedNames ...strin
 		return service.Endpoint{}
 	}
 	isRemote := func(relay relayCandidate) bool { return relay.GetHost() != gateways[selfIndex].GetHost() }
-	if local := slices.DeleteFunc(slices.Clone(relays), isRemote); len(local) > 0 {
-		relays = local
+	isInOtherZone := func(relay relayCandidate) bool {
+		_, isPeer := slices.BinarySearchFunc(zonePeers, relay.Name, func(peer service.Endpoint, name string) int { return cmp.Compare(peer.Name, name) })
+		return !isPeer
+	}
+	for _, isFarther := range []func(relayCandidate) bool{isRemote, isInOtherZone} {
+		if nearer := slices.DeleteFunc(slices.Clone(relays), isFarther); len(nearer) > 0 {
+			relays = nearer
+		}
 	}
 	getWeight := func(relay relayCandidate) uint64 { return xxh3.HashString(self + " " + relay.Name) }
 	return slices.MaxFunc(relays, func(a, b relayCandidate) int { return cmp.Compare(getWeight(a), getWeight(b)) }).Endpoint

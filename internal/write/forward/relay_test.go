@@ -1,11 +1,14 @@
 package forward
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/write/block"
 )
 
@@ -129,14 +132,26 @@ func TestSelectRelayKeepsCountSmallAndPrefersOwnHost(t *testing.T) {
 		gateways := makeGateways(200, hostCount)
 		relayCount := 0
 		for _, gateway := range gateways {
-			if relay := SelectRelay(gateway.Name, gateways); relay.Name == "" {
+			if relay := SelectRelay(gateway.Name, gateways, nil); relay.Name == "" {
 				relayCount++
-			} else if SelectRelay(relay.Name, gateways).Name != "" || hostCount <= maxRelayCount && relay.GetHost() != gateway.GetHost() {
+			} else if SelectRelay(relay.Name, gateways, nil).Name != "" || hostCount <= maxRelayCount && relay.GetHost() != gateway.GetHost() {
 				t.Fatalf("%d hosts: %v selected %v", hostCount, gateway, relay)
 			}
 		}
 		if relayCount != expectedRelayCount {
 			t.Errorf("%d hosts have %d relays, expected %d", hostCount, relayCount, expectedRelayCount)
+		}
+	}
+}
+
+func TestSelectRelayPrefersItsOwnZone(t *testing.T) {
+	gateways := makeGateways(300, 300)
+	slices.SortFunc(gateways, func(a, b service.Endpoint) int { return cmp.Compare(a.Name, b.Name) })
+	for zonePeers := range slices.Chunk(gateways, 100) {
+		for _, gateway := range zonePeers {
+			if relay := SelectRelay(gateway.Name, gateways, zonePeers); relay.Name != "" && !slices.Contains(zonePeers, relay) {
+				t.Fatalf("%v selected %v in another zone", gateway, relay)
+			}
 		}
 	}
 }

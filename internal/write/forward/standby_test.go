@@ -28,7 +28,7 @@ func TestStandbyRelayNeedsManyGateways(t *testing.T) {
 	for _, layout := range []struct{ gatewayCount, hostCount, expectedUserCount int }{{200, 20, 180}, {200, 100, 200 - maxRelayCount}, {200, 200, 200 - maxRelayCount}, {maxRelayCount, 2, 0}} {
 		userCount, gateways := 0, makeGateways(layout.gatewayCount, layout.hostCount)
 		for _, gateway := range gateways {
-			if SelectStandbyRelay(gateway.Name, gateways).Name != "" {
+			if SelectStandbyRelay(gateway.Name, gateways, nil).Name != "" {
 				userCount++
 			}
 		}

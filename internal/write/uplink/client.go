@@ -30,8 +30,8 @@ type ClientConfig struct {
 	// FindVoterProcess is nil except on a voter. It reports whether that voter and a process with name accept each other, and
 	// returns the nonce that this process announces, or 0 if it is unknown. Call Client.RefreshVoters when the answer changes.
 	FindVoterProcess func(name string) (nonce uint64, isFound bool)
-	// ListGateways returns the live gateways, from which a relay is selected. It must not call the Client.
-	ListGateways func() []service.Endpoint
+	// ListGateways returns the live gateways, from which a relay is selected, and those of this member's zone. It must not call the Client.
+	ListGateways func() (all, zonePeers []service.Endpoint)
 	// ReportSlowness is nil except on gateways. It gets each change of GetHealth's SlowEvidence, and must not call the Client.
 	ReportSlowness func(evidence string)
 	// MaxPendingBytes and ClientWindowBytes are as in forward.Config.

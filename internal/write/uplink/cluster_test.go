@@ -113,7 +113,7 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 func (c *testCluster) newClient(name string, gateways ...service.Endpoint) *Client {
 	client := NewClient(ClientConfig{
 		Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger,
-		ListGateways: func() []service.Endpoint { return gateways }, RelayMode: RelayAlways,
+		ListGateways: func() (_, _ []service.Endpoint) { return gateways, nil }, RelayMode: RelayAlways,
 	})
 	_ = client.config.Dialer.Identity.AdoptClusterID(testClusterID)
 	client.SuggestVoters(c.listAssignments(), nil, false)

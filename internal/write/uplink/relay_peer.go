@@ -55,10 +55,10 @@ type relayPeer struct {
 	targetChanged notify.Signal
 
 	// target is the relay that was selected from gateways without avoidedNames, or the zero value.
-	target       service.Endpoint
-	gateways     []service.Endpoint
-	avoidedNames []string
-	avoidance    forward.RelayAvoidance
+	target              service.Endpoint
+	gateways, zonePeers []service.Endpoint
+	avoidedNames        []string
+	avoidance           forward.RelayAvoidance
 	// isStandby is true while the leader is not busy; see forward.SelectStandbyRelay.
 	isStandby bool
 	// isLeaderRemote is true if the last known leader is on another host.
@@ -74,20 +74,21 @@ type relayPeer struct {
 func (c *Client) updateRelay(now clock.Instant) {
 	relay, mode := &c.relay, c.config.RelayMode
 	isStandby := mode == RelayAuto && !c.forwarder.IsLeaderBusy(now)
-	var gateways []service.Endpoint
+	var gateways, zonePeers []service.Endpoint
 	if mode != RelayNever && (!isStandby || relay.isLeaderRemote) {
-		gateways = c.config.ListGateways()
+		gateways, zonePeers = c.config.ListGateways()
 	}
 	// Without a leader, no relay has a route.
 	isUsable := c.forwarder.IsRelayUsable() || !c.forwarder.GetLeadership().HasQuorum
 	avoidedNames := relay.avoidance.ObserveRelay(now, relay.target.Name, isUsable)
-	if isStandby != relay.isStandby || !slices.Equal(gateways, relay.gateways) || !slices.Equal(avoidedNames, relay.avoidedNames) {
+	hasListChanged := !slices.Equal(gateways, relay.gateways) || !slices.Equal(zonePeers, relay.zonePeers)
+	if isStandby != relay.isStandby || hasListChanged || !slices.Equal(avoidedNames, relay.avoidedNames) {
 		selectRelay, standbyInterval := forward.SelectRelay, time.Duration(0)
 		if isStandby {
 			selectRelay, standbyInterval = forward.SelectStandbyRelay, forward.GetStandbyInterval(len(gateways))
 		}
-		relay.gateways, relay.isStandby, relay.avoidedNames = gateways, isStandby, avoidedNames
-		relay.target = selectRelay(c.config.Dialer.Identity.Name, gateways, avoidedNames...)
+		relay.gateways, relay.zonePeers, relay.isStandby, relay.avoidedNames = gateways, zonePeers, isStandby, avoidedNames
+		relay.target = selectRelay(c.config.Dialer.Identity.Name, gateways, zonePeers, avoidedNames...)
 		relay.targetChanged.Notify()
 		c.forwarder.SetStandbyInterval(standbyInterval)
 	}

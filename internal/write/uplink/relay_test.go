@@ -22,7 +22,7 @@ func (c *testCluster) startRelayedGateway(relayContext context.Context, relayClu
 	}
 	gateways := []service.Endpoint{{Name: "g1", Address: listener.Addr().String()}, {Name: "g2", Address: listener.Addr().String()}}
 	gatewayName, relayName := "g1", "g2"
-	if forward.SelectRelay(gatewayName, gateways).Name == "" {
+	if forward.SelectRelay(gatewayName, gateways, nil).Name == "" {
 		gatewayName, relayName = relayName, gatewayName
 	}
 	relay := relayCluster.startClient(relayContext, relayName, gateways...)
