@@ -136,16 +136,19 @@ func TestStepFormsOneBlockAndAllocatesNothing(t *testing.T) {
 }
 
 func TestOnlyALoadedMemberWaitsForItsStep(t *testing.T) {
-	h := newConnectedHarness(t)
-	h.fitLatency("a", 9*time.Millisecond)
-	for index := range minSteppedCount {
+	for gap, expected := range map[time.Duration]time.Duration{2 * time.Millisecond: 0, time.Millisecond: 3 * time.Millisecond, 25 * time.Microsecond: 1200 * time.Microsecond} {
+		h := newConnectedHarness(t)
+		h.fitLatency("a", 9*time.Millisecond)
 		if interval := h.GetStepInterval(); interval != 0 {
-			t.Fatalf("the interval is %s with %d appends, expected 0", interval, index)
+			t.Fatalf("the interval is %s without pending appends, expected 0", interval)
 		}
-		h.submitAppends(strconv.Itoa(index))
-	}
-	if interval := h.GetStepInterval().Round(time.Millisecond); interval != 9*time.Millisecond/stepsPerLatency {
-		t.Errorf("the interval is %s at a latency of 9ms", interval)
+		for index := range int(3 * arrivalInterval / gap) {
+			h.now = h.now.Add(gap)
+			h.submitAppends(strconv.Itoa(index))
+		}
+		if interval := h.GetStepInterval().Round(100 * time.Microsecond); interval != expected {
+			t.Errorf("the interval is %s at a latency of 9ms with %s between appends, expected %s", interval, gap, expected)
+		}
 	}
 }
 

@@ -80,6 +80,7 @@ type Forwarder[Token any] struct {
 	bulk            bulkDetector
 	standby         standbyFilter
 	leaderBusyUntil clock.Instant
+	arrivals        arrivalMeter
 	smoothedLatency time.Duration
 }
 

@@ -30,12 +30,28 @@ func (m *LoadMeter) IsBusy() bool { return m.isBusy }
 func (f *Forwarder[Token]) IsLeaderBusy(now clock.Instant) bool { return now < f.leaderBusyUntil }
 
 // GetStepInterval returns the least time between two calls of FormBlocks. It is 0 unless several appends would share
-// a block, so a quiet member pays nothing. Otherwise it adds the same share to the latency on any network.
+// a block, so a quiet member pays nothing. Nor is it longer than a full block needs.
 func (f *Forwarder[Token]) GetStepInterval() time.Duration {
-	if len(f.pending.byDueTime) < minSteppedCount {
+	gap := f.arrivals.meanGap
+	interval := min(f.smoothedLatency/stepsPerLatency, fullStepCount*gap)
+	if len(f.pending.byDueTime) < minSteppedCount || interval < 2*gap {
 		return 0
 	}
-	return f.smoothedLatency / stepsPerLatency
+	return interval
+}
+
+// arrivalMeter measures the time between a member's appends, with those of its peers.
+type arrivalMeter struct {
+	intervalStart clock.Instant
+	count         int
+	meanGap       time.Duration
+}
+
+func (m *arrivalMeter) observeAppends(now clock.Instant, count int) {
+	m.count += count
+	if elapsed := now.Sub(m.intervalStart); elapsed >= arrivalInterval {
+		m.meanGap, m.intervalStart, m.count = elapsed/time.Duration(m.count), now, 0
+	}
 }
 
 func (f *Forwarder[Token]) observeLatency(latency time.Duration) {

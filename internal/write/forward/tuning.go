@@ -39,7 +39,10 @@ const (
 	minSteppedCount = 6
 	stepsPerLatency = 3
 	// maxStepInterval bounds the latency that a step adds.
-	maxStepInterval = 8 * time.Millisecond
+	maxStepInterval = 6 * time.Millisecond
+	// A step of fullStepCount appends spreads its fixed cost and compresses well. The rate is measured over arrivalInterval.
+	fullStepCount   = 48
+	arrivalInterval = 100 * time.Millisecond
 	// Each latency sample has a weight of 1/latencySmoothing.
 	latencySmoothing = 16
 	// fullStepBytes fill the largest packet, so waiting for more appends would save none.
