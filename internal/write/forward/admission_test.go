@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
@@ -218,4 +219,28 @@ func TestQueuedAppendExpiresAsNoQuorumOnlyWithoutAServingLeader(t *testing.T) {
 			h.requireResult("19", test.expected)
 		})
 	}
+}
+
+func BenchmarkStep(b *testing.B) {
+	const appendCount, blocksInFlight = 100, 50
+	f, effects := New[string](Config{}, 0), new(Effects[string])
+	f.Connect(0, "a")
+	f.ReceiveAnnouncement(0, "a", makeView(1, "a"))
+	entry, reply := makeEntry("x", 1, 1), &block.Reply{Runs: make([]block.Run, 1), Credit: block.Credit{ByteCount: 1 << 30}}
+	var unanswered []block.Run
+	for now := clock.Instant(0); b.Loop(); now = now.Add(time.Microsecond) {
+		for entry.Append.ConnectionID = 1; entry.Append.ConnectionID <= appendCount; entry.Append.ConnectionID++ {
+			f.SubmitAppend(now, &entry, now.Add(service.DefaultTimeout), "x")
+		}
+		f.FormBlocks(now)
+		f.TakeEffects(effects)
+		for _, send := range effects.Blocks {
+			unanswered = append(unanswered, block.Run{FirstID: send.Block.FirstID, Count: len(send.Block.Entries)})
+		}
+		for effects.Reset(); len(unanswered) > blocksInFlight || len(unanswered) > 0 && f.queue.GetQueuedCount() > 0; unanswered = unanswered[1:] {
+			reply.Runs[0] = unanswered[0]
+			f.ReceiveBlockReply(now, "a", reply)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*appendCount), "ns/append")
 }

@@ -154,7 +154,7 @@ func (f *Forwarder[Token]) IsRefusing(now clock.Instant) bool {
 func (f *Forwarder[Token]) Tick(now clock.Instant) {
 	f.tickConns(now)
 	f.tickRelay(now)
-	for a := f.pending.getEarliest(); a != nil && a.dueAt <= now; a = f.pending.getEarliest() {
+	for a := f.pending.findDue(now); a != nil; a = f.pending.findDue(now) {
 		switch {
 		case now >= a.deadline || a.entry.Append.WaitsForCapacity && (f.IsRefusing(now) || f.isCommitStalled()):
 			f.expireAttempt(now, a)
@@ -168,18 +168,14 @@ func (f *Forwarder[Token]) Tick(now clock.Instant) {
 
 // NextDeadline returns when Tick next has work. Any input may change it.
 func (f *Forwarder[Token]) NextDeadline() clock.Instant {
-	deadline := min(f.pingAt, f.router.getDeadline(), f.relay.getDeadline())
-	if a := f.pending.getEarliest(); a != nil {
-		deadline = min(deadline, a.dueAt)
-	}
-	return deadline
+	return min(f.pingAt, f.router.getDeadline(), f.relay.getDeadline(), f.pending.getDeadline())
 }
 
 // Close ends every pending attempt, and makes later ones fail at once.
 func (f *Forwarder[Token]) Close(now clock.Instant) {
 	f.isClosed = true
-	for _, a := range f.pending.listInOrder() {
-		f.abandonAttempt(now, a, errClosed)
+	for f.pending.first != nil {
+		f.abandonAttempt(now, f.pending.first, errClosed)
 	}
 }
 

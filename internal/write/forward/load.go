@@ -34,7 +34,7 @@ func (f *Forwarder[Token]) IsLeaderBusy(now clock.Instant) bool { return now < f
 func (f *Forwarder[Token]) GetStepInterval() time.Duration {
 	gap := f.arrivals.meanGap
 	interval := min(f.smoothedLatency/stepsPerLatency, fullStepCount*gap)
-	if len(f.pending.byDueTime) < minSteppedCount || interval < 2*gap {
+	if f.pending.count < minSteppedCount || interval < 2*gap {
 		return 0
 	}
 	return interval

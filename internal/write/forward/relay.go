@@ -206,7 +206,7 @@ func (f *Forwarder[Token]) bypassRelay(now clock.Instant) {
 	if f.pending.relayedCount == 0 {
 		return
 	}
-	for _, a := range f.pending.listInOrder() {
+	for a := f.pending.first; a != nil; a = a.next {
 		if a.isRelayed {
 			f.pending.setRelayed(a, false)
 			f.resendAttempt(now, a)

@@ -28,6 +28,8 @@ const (
 	// A refusal states a multiple of retryDelayStep, up to maxRetryDelay, because the overload may end at any time.
 	retryDelayStep = 100 * time.Millisecond
 	maxRetryDelay  = 2 * time.Second
+	// horizonDistance separates the searches for attempts that are due soon.
+	horizonDistance = 500 * time.Millisecond
 	// maxUnusedAttemptCount and maxRetainedEffectCount bound the memory that is kept for reuse.
 	maxUnusedAttemptCount  = 16 << 10
 	maxRetainedEffectCount = 4 << 10
