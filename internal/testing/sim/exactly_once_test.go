@@ -121,7 +121,10 @@ func TestIndexesEqualTheLogAfterCrashesUnderLoad(t *testing.T) {
 				target := drawElement(s.random, s.voters...)
 				// A stalled disk postpones the flush, so that the crash can interrupt it.
 				target.disk.isStalled = true
-				s.waitUntil("an index flush is due", target.intake.index.IsMaintenanceDue)
+				s.waitUntil("an index flush is due", func() bool {
+					target.updateIndex() // A batch that has left memory is unreadable until the disk resumes.
+					return target.intake.index.IsMaintenanceDue()
+				})
 				target.disk.interruptAfter(operationCount, target.maintainIndex)
 				drawElement(s.random, target.restartProcess, target.rebootHost)()
 				target.disk.isStalled = false
