@@ -50,6 +50,7 @@ type Client struct {
 	receiptKey    block.ReceiptKey
 	votersChanged notify.Signal
 	confirmations confirmationRounds
+	inbox         appendInbox
 	// logStart is nil until the log is trimmed.
 	logStart atomic.Pointer[event.LogPosition]
 	// log is nil until SetLog.
@@ -149,13 +150,6 @@ func (c *Client) RefreshVoters() { c.votersChanged.Notify() }
 // Receipt.Duplicate from its own first copy; see the outcomes in package forward.
 func (c *Client) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
 	c.AppendInChain(request, chain.Position{}, deadline, callback)
-}
-
-// AppendInChain implements chain.Appender.
-func (c *Client) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
-	c.applyInput(func(now clock.Instant) {
-		c.forwarder.SubmitAppend(now, &block.Entry{Append: request, ChainPosition: position}, clock.FromTime(deadline), appendCompletion(callback))
-	})
 }
 
 // GetLeadership returns what the voters have announced. It names a leader only while this member
