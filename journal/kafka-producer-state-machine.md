@@ -50,3 +50,21 @@ These runs had the first two changes, and the old write path, on 32 cores. The h
 | p99 in ms | 89, 177, 2,673 | 96, 895, 1,906 |
 | Gateways' cores | 8.2, 8.0, 3.1 | 7.0, 4.9, 4.5 |
 | CPU seconds withheld in a run of about 17 s | 9, 41, 180 | 39, 123, 81 |
+
+The next runs had all changes and the new write path. Each also ran once with `GOGC=400` in all members, as a second design: a gateway has no floor under its heap, and collects several times a second.
+The seconds that the hypervisor withheld in each run of 16 s are in parentheses.
+
+| p99 in ms | Default | `GOGC=400` |
+|---|---|---|
+| Before | 58 (8), 85 (30), 56 (24) | 67 (6), 113 (31), 57 (36) |
+| After | 95 (25), 100 (32), 103 (30) | 42 (5), 44 (12), 72 (6) |
+
+| Medians | p50 in ms | Requests a second | Gateways' µs for each | Voters' cores |
+|---|---|---|---|---|
+| Before | 25 | 118,000 | 72 | 4.0 |
+| After | 22 | 126,000 | 65 | 3.2 |
+| After, with `GOGC=400` | 15 | 165,000 | 50 | 3.9 |
+
+**The target of 50 ms is missed with the defaults, and their p99 was higher than before.** The two runs below 50 ms had both `GOGC=400` and little withheld time, so they cannot show which of the two helped.
+`GOGC` did not help the old code, and the producers' own cost fell by 15% in those runs, which points to the hypervisor. A heap floor for gateways was therefore not added. It is the next thing to measure, on a quiet machine.
+The 463 to 913 ms of v0.3.0 came from another generator, so they are no baseline for these runs.
