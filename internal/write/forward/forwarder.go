@@ -80,6 +80,7 @@ type Forwarder[Token any] struct {
 	bulk            bulkDetector
 	standby         standbyFilter
 	leaderBusyUntil clock.Instant
+	arrivals        arrivalMeter
 	smoothedLatency time.Duration
 }
 
@@ -197,9 +198,12 @@ func (f *Forwarder[Token]) TakeEffects(taken *Effects[Token]) {
 // TrimQueues releases the capacity of a past backlog. The driver calls it about once a second.
 func (f *Forwarder[Token]) TrimQueues() {
 	f.pending.trimCapacity()
+	if !f.HasEffects() {
+		f.effects = Effects[Token]{}
+	}
 	f.queue.TrimCapacity()
 	f.sent.trimCapacity()
-	f.peers.unsent = capacity.Trim(f.peers.unsent)
+	f.peers.unsent, f.fingerprints = capacity.Trim(f.peers.unsent), nil
 }
 
 // GetLeadership returns the member's view. It names a leader only while a route to it exists.
