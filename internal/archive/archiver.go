@@ -149,7 +149,7 @@ func (a *Archiver) getReadCatalog() Catalog {
 func (a *Archiver) readRecord() (Record, error) {
 	record, err := DecodeRecord(a.voter.ListState(StateKey))
 	if err == nil && record.version == 0 && a.config.GetLogStart != nil && a.voter.GetBase().Index > 0 {
-		record.Catalog = newEmptyCatalog(a.config.GetLogStart())
+		record.Catalog = NewEmptyCatalog(a.config.GetLogStart())
 	}
 	return record, err
 }

@@ -62,8 +62,8 @@ func (c Catalog) GetStart() event.LogPosition {
 	return c.references[0].End
 }
 
-// newEmptyCatalog returns the Catalog of an archive whose first object will follow start.
-func newEmptyCatalog(start event.LogPosition) Catalog {
+// NewEmptyCatalog returns the Catalog of an archive whose first object will follow start.
+func NewEmptyCatalog(start event.LogPosition) Catalog {
 	if start.Index == 0 {
 		return Catalog{}
 	}

@@ -150,7 +150,7 @@ func TestOnlyRetiredClustersKeepNoObjectAlive(t *testing.T) {
 
 func TestArchiveCanStartAfterATrim(t *testing.T) {
 	log, store := segmenttest.ExtendLog(nil, 1, 300, 0), &memoryStore{}
-	writer, record := Writer{Reader: NewReader(store, time.Minute), ClusterID: testClusterID}, Record{Catalog: newEmptyCatalog(log[9].LogPosition())}
+	writer, record := Writer{Reader: NewReader(store, time.Minute), ClusterID: testClusterID}, Record{Catalog: NewEmptyCatalog(log[9].LogPosition())}
 	for i := 10; i < len(log); i++ {
 		catalog, err := writer.AddObject(t.Context(), record.Catalog, log[i:i+1])
 		segmenttest.RequireNoError(t, err)

@@ -125,7 +125,7 @@ func (a *Archiver) checkOrRepairObject(ctx context.Context, found span, check ob
 
 // rewriteObject returns nil only after it has read every byte of found.last back.
 func (a *Archiver) rewriteObject(ctx context.Context, found span, after event.Index, read LogReader) error {
-	earlier := newEmptyCatalog(found.previous.End)
+	earlier := NewEmptyCatalog(found.previous.End)
 	if found.previous.Number > 0 {
 		index, err := a.reader.fetchIndex(ctx, found.previous)
 		if err != nil {

@@ -142,8 +142,11 @@ func (r *Reader) ScanObjects(ctx context.Context, catalog Catalog, consume func(
 	return r.ScanObjectsAfter(ctx, catalog, Reference{}, consume, newer...)
 }
 
-// ScanObjectsAfter is ScanObjects without the objects through skipped, which is one of catalog.
+// ScanObjectsAfter is ScanObjects without the objects through skipped, which is one of catalog or has Number 0.
 func (r *Reader) ScanObjectsAfter(ctx context.Context, catalog Catalog, skipped Reference, consume func(ScannedObject) error, newer ...Reference) error {
+	if skipped.Number == 0 {
+		skipped = Reference{End: catalog.GetStart()}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	downloads := make(chan chan ScannedObject, scanAheadCount-1)
 	startDownload := func(object ScannedObject) error {

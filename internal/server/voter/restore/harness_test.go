@@ -104,7 +104,11 @@ func newStore(t *testing.T) objectstore.Store {
 }
 
 // uploadLog stores log in objects of batchCount batches, and returns the last catalog.
-func uploadLog(t *testing.T, store objectstore.Store, log []event.Batch, batchCount int) (catalog archive.Catalog) {
+func uploadLog(t *testing.T, store objectstore.Store, log []event.Batch, batchCount int) archive.Catalog {
+	return uploadLogAfter(t, store, archive.Catalog{}, log, batchCount)
+}
+
+func uploadLogAfter(t *testing.T, store objectstore.Store, catalog archive.Catalog, log []event.Batch, batchCount int) archive.Catalog {
 	writer := archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: testClusterID, VoterNames: []string{"a"}}
 	err := writer.RegisterVoter(t.Context(), "a")
 	for batches := range slices.Chunk(log, batchCount) {

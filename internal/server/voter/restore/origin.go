@@ -111,7 +111,7 @@ func (s *selection) selectBaseObject(ctx context.Context, reader *archive.Reader
 	if o.base, err = reader.FindPrecedingObject(ctx, catalog, firstIndex); err != nil {
 		return err
 	}
-	lastTrimmed, err := reader.FindPrecedingObject(ctx, catalog, trimmed.Index+1)
+	lastTrimmed, err := reader.FindPrecedingObject(ctx, catalog, max(trimmed.Index, catalog.GetStart().Index)+1)
 	lineage, isComplete := s.listLineage()
 	missingCount, skippedKeys := archive.SurveyPrefix(s.listings, lineage, lastTrimmed, o.base)
 	if o.skippedKeys = skippedKeys; s.limits.gapLoss != "" {

@@ -195,3 +195,14 @@ func TestTrimmedDirectoryIsRestoredFromItsState(t *testing.T) {
 	removeFirstSegments(t, directory, 1)
 	requireRestoredIDs(t, Config{SourceDirectories: []string{directory}, AcceptsLoss: true}, log, 25)
 }
+
+func TestArchiveThatBeganAfterATrimIsRestored(t *testing.T) {
+	log, store := buildTrimmedLog(t), newStore(t)
+	uploadLogAfter(t, store, archive.NewEmptyCatalog(log[24].LogPosition()), log[25:], 20)
+	directory := writeVoter(t, "a", log)
+	segmenttest.RequireNoError(t, logstate.WriteCheckpoint(vfs.OS, directory, testClusterID, replayState(t, log[:40])))
+	removeFirstSegments(t, directory, 1)
+	requireRestoredIDs(t, Config{Store: store, SourceDirectories: []string{directory}}, log, 25)
+	uploadCheckpoint(t, store, log[:45])
+	requireRestoredIDs(t, Config{Store: store}, log, 25)
+}

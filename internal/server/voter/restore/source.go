@@ -85,9 +85,6 @@ func newArchiveSource(
 	var scanError error
 	go func() {
 		defer close(objects)
-		if skipped.Number == 0 {
-			skipped = archive.Reference{}
-		}
 		scanError = reader.ScanObjectsAfter(ctx, catalog, skipped, func(object archive.ScannedObject) error {
 			select {
 			case objects <- object:
