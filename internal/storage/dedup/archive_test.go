@@ -38,6 +38,7 @@ func TestArchivedIndexMatchesMapModel(t *testing.T) {
 			Hash:            newWeakHash(rapid.SampledFrom([]int{7, 64}).Draw(t, "hashBits")),
 			MemoryBytes:     rapid.SampledFrom([]int64{1, 64 << 10, 1 << 20}).Draw(t, "memoryBytes"),
 			MaxTableEntries: rapid.SampledFrom([]int{1, 7, 100}).Draw(t, "maxTableEntries"),
+			ThreadCount:     rapid.SampledFrom([]int{1, 4}).Draw(t, "threadCount"),
 		})
 		f.writer.SplitEntryCount = rapid.SampledFrom([]int{0, 150}).Draw(t, "splitEntryCount")
 		defer func() { f.index.Close() }()

@@ -4,9 +4,13 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"flag"
+	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -30,7 +34,7 @@ func fillIndex(b *testing.B, f *fixture) (insertTime, maintainTime time.Duration
 	appends := make([]event.Append, 1000)
 	for range *benchmarkIDCount / len(appends) {
 		for i := range appends {
-			appends[i] = event.Append{RequestID: generateRequestID(), EventCount: 1}
+			appends[i], _ = event.NewAppend(generateRequestID(), "", event.Event{}) // The ID is valid.
 		}
 		batch := event.BuildBatch(f.index.LogPosition(), 1, 0, 0, appends)
 		start := time.Now()
@@ -92,4 +96,42 @@ func BenchmarkIndex(b *testing.B) {
 			reopened.Close()
 		}
 	})
+}
+
+// BenchmarkSustainedInserts inserts as fast as Maintain allows on another goroutine, and includes the merges that are left.
+func BenchmarkSustainedInserts(b *testing.B) {
+	// Each batch has the same IDs, so the hash makes them differ.
+	hash := func(key Key, requestID []byte) uint64 { return SipHash(key, requestID) ^ rand.Uint64() }
+	draft := event.UnencodedBatch{Term: 1}
+	for range 1000 {
+		request, err := event.NewAppend(uuid.NewString(), "", event.Event{})
+		requireNoError(b, err)
+		draft.Appends = append(draft.Appends, request)
+	}
+	encoded := draft.Encode(event.CodecNone)
+	for _, threadCount := range []int{1, 4} {
+		b.Run(fmt.Sprint(threadCount, "-threads"), func(b *testing.B) {
+			index, err := Open(Config{FS: vfs.OS, Directory: b.TempDir(), Hash: hash, MemoryBytes: *benchmarkMemoryBytes, ThreadCount: threadCount})
+			requireNoError(b, err)
+			defer index.Close()
+			var isInserted atomic.Bool
+			go func() {
+				defer isInserted.Store(true)
+				for range *benchmarkIDCount / len(draft.Appends) {
+					for batch := encoded.AttachTo(index.LogPosition()); index.Insert(batch) != nil; {
+						time.Sleep(time.Millisecond)
+					}
+				}
+			}()
+			var maxRunCount int
+			for backlog := 1; backlog > 0 || !isInserted.Load(); maxRunCount = max(maxRunCount, int(countRunsPerLookup(index.runs))) {
+				if backlog, err = index.Maintain(); backlog == 0 {
+					time.Sleep(time.Millisecond)
+				}
+				requireNoError(b, err)
+			}
+			b.ReportMetric(float64(*benchmarkIDCount)/b.Elapsed().Seconds(), "ids/s")
+			b.ReportMetric(float64(maxRunCount), "max-runs")
+		})
+	}
 }

@@ -8,7 +8,7 @@
 // With an archive, the runs of events that have left the disk are replaced by an ArchivedIndex, which
 // all voters share. Of that a voter keeps only summaries, which can prove an ID absent and nothing else.
 //
-// Only Build and ArchiveWriter start goroutines, and nothing reads a clock. One goroutine may call Insert, one may
+// No goroutine outlasts a call, and nothing reads a clock. One goroutine may call Insert, one may
 // call Maintain, one may call DownloadSummary, and any number may call the other methods.
 package dedup
 
@@ -62,6 +62,8 @@ type Config struct {
 	DigestBytes int64
 	// MaxTableEntries bounds one memory table. Zero derives it from MemoryBytes.
 	MaxTableEntries int
+	// ThreadCount bounds the flushes and merges that Maintain advances at once when it is behind. Below 2, it starts no goroutine.
+	ThreadCount int
 	// Archive is nil without an archive.
 	Archive ObjectReader
 }
@@ -72,6 +74,7 @@ type Index struct {
 	hash              HashFunction
 	key               Key
 	maxTableEntries   int
+	threadCount       int
 	tableBudgetBytes  int64
 	filterBudgetBytes int64
 
@@ -133,6 +136,7 @@ func Open(config Config) (*Index, error) {
 	index := &Index{
 		directory:         directory{fs: config.FS, path: config.Directory},
 		hash:              config.Hash,
+		threadCount:       config.ThreadCount,
 		archive:           config.Archive,
 		key:               config.Key,
 		maxTableEntries:   cmp.Or(config.MaxTableEntries, getTableCapacity(min(tableBudgetBytes/4, maxTableBytes))),

@@ -4,14 +4,17 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // maintenanceState belongs to the goroutine that calls Maintain.
 type maintenanceState struct {
-	// jobs is a stack, and only its last job advances. A flush or a small merge thus preempts
-	// a merge that takes minutes, during which tables and runs would otherwise accumulate.
+	// jobs is a stack, and only its last jobs advance. A flush or a small merge thus preempts
+	// a merge that takes minutes, during which tables and runs would otherwise accumulate. A flush is always last.
 	jobs          []*job
 	lastRunNumber uint64
 	// reservedMergeStepCount steps of merges, if any are due, precede the next flush.
@@ -20,6 +23,8 @@ type maintenanceState struct {
 	flushedLogPosition event.LogPosition
 	isManifestStale    bool
 	isCleanupDue       bool
+	// hasFailed lasts from an error until a merge is complete. A merge that keeps failing would otherwise abort every flush beside it.
+	hasFailed bool
 	// hasOffsetRanges is as in manifest.
 	hasOffsetRanges bool
 	// expiryOffset is how far local runs are no longer needed.
@@ -51,7 +56,7 @@ func (x *Index) Maintain() (backlog int, err error) {
 		x.isAdoptionDue.Store(x.maintenance.expiryOffset > 0)
 	default:
 		x.abortJobs()
-		x.maintenance.reservedMergeStepCount = 0
+		x.maintenance.reservedMergeStepCount, x.maintenance.hasFailed = 0, true
 		if errors.Is(err, errDamagedSummary) {
 			x.isAdoptionDue.Store(true)
 		}
@@ -110,11 +115,53 @@ func (x *Index) performStep() (backlog int, err error) {
 	for _, current := range state.jobs {
 		backlog += max(1, len(current.inputs)/tierRunCount)
 	}
-	isComplete, err := state.jobs[len(state.jobs)-1].runStep(x.directory)
+	if x.threadCount > 1 && !state.hasFailed && backlog >= minParallelBacklog {
+		return backlog, x.runParallelStep()
+	}
+	last := state.jobs[len(state.jobs)-1]
+	isComplete, err := last.runStep(x.directory)
 	if isComplete {
-		err = x.installLastJob()
+		err = x.installJob(last)
 	}
 	return backlog, err
+}
+
+// runParallelStep advances the flush and the newest merges at once, each of which has its own tier or shard.
+func (x *Index) runParallelStep() error {
+	state := &x.maintenance
+	if last := len(state.jobs) - 1; state.jobs[last].table != nil {
+		flush := state.jobs[last]
+		state.jobs = state.jobs[:last]
+		err := x.startMerge()
+		if state.jobs = append(state.jobs, flush); err != nil {
+			return err
+		}
+	}
+	advanced := slices.Clone(state.jobs[max(len(state.jobs)-x.threadCount, 0):])
+	isComplete, completeCount := make([]bool, len(advanced)), atomic.Int32{}
+	var group errgroup.Group
+	for i, current := range advanced {
+		group.Go(func() (err error) {
+			for step := 0; step < parallelStepCount && err == nil && completeCount.Load() == 0; step++ {
+				if isComplete[i], err = current.runStep(x.directory); isComplete[i] {
+					completeCount.Add(1)
+				}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for i, current := range slices.Backward(advanced) {
+		if !isComplete[i] {
+			continue
+		}
+		if err := x.installJob(current); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // startMerge leaves half of the free disk space to the log.
@@ -141,10 +188,9 @@ func excludeRuns(runs, excluded []*run) []*run {
 	return slices.DeleteFunc(slices.Clone(runs), func(current *run) bool { return slices.Contains(excluded, current) })
 }
 
-// installLastJob replaces the job's sources by its outputs, atomically for lookups.
-func (x *Index) installLastJob() error {
+// installJob replaces the job's sources by its outputs, atomically for lookups.
+func (x *Index) installJob(finished *job) error {
 	state := &x.maintenance
-	finished := state.jobs[len(state.jobs)-1]
 	runs := x.runs
 	for _, output := range finished.outputs {
 		runs = insertRun(runs, output)
@@ -169,8 +215,9 @@ func (x *Index) installLastJob() error {
 	}
 	for _, input := range finished.inputs {
 		input.retire()
+		state.hasFailed = false
 	}
-	state.jobs = slices.Delete(state.jobs, len(state.jobs)-1, len(state.jobs))
+	state.jobs = slices.DeleteFunc(state.jobs, func(current *job) bool { return current == finished })
 	state.isManifestStale, state.isCleanupDue = true, true
 	return nil
 }

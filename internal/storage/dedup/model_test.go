@@ -14,6 +14,7 @@ func TestIndexMatchesMapModel(t *testing.T) {
 			Hash:            newWeakHash(rapid.SampledFrom([]int{5, 10, 64}).Draw(t, "hashBits")),
 			MemoryBytes:     rapid.SampledFrom([]int64{1, 10 << 10, 64 << 10, 1 << 20}).Draw(t, "memoryBytes"),
 			MaxTableEntries: rapid.SampledFrom([]int{0, 1, 7, 100}).Draw(t, "maxTableEntries"),
+			ThreadCount:     rapid.SampledFrom([]int{1, 4}).Draw(t, "threadCount"),
 		})
 		defer func() { f.index.Close() }()
 		t.Repeat(map[string]func(*rapid.T){

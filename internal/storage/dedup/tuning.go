@@ -65,6 +65,9 @@ const (
 	// merges before the next flush. Otherwise no merge would advance during a rebuild, when a table is always sealed.
 	minBacklogRunCount     = 32
 	mergeStepsPerFlushStep = 8
+	// From a backlog of minParallelBacklog, jobs advance in parallel, by up to parallelStepCount steps each. See journal/index-throughput.md.
+	minParallelBacklog = 3
+	parallelStepCount  = 4
 	// maxRewriteRatio bounds write amplification: a run is rewritten to absorb smaller runs
 	// only when they add at least 1/maxRewriteRatio to it.
 	maxRewriteRatio = 16

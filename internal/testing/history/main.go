@@ -1,5 +1,5 @@
 // Command history writes the archive of a generated log, from which `quorlog restore` builds a cluster with a long history.
-// It prints the flags for that command. See docs/request-id-index.md.
+// It prints the flags for that command. See docs/archived-index.md.
 package main
 
 import (

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -111,7 +112,7 @@ type Pipeline struct {
 func New(config Config) (*Pipeline, error) {
 	indexConfig := dedup.Config{
 		FS: config.FS, Directory: config.IndexDirectory, Hash: dedup.SipHash, MemoryBytes: config.IndexMemoryBytes, DigestBytes: config.DigestBytes,
-		Archive: config.IndexArchive,
+		Archive: config.IndexArchive, ThreadCount: runtime.GOMAXPROCS(0) / 2,
 	}
 	if err := binary.Read(rand.Reader, binary.LittleEndian, &indexConfig.Key); err != nil {
 		return nil, fmt.Errorf("generate the request ID index's key: %w", err)
