@@ -113,3 +113,21 @@ func TestArchivedIndexGrowsUnderLoadAndKills(t *testing.T) {
 	}
 	cluster.requireIntactDisks()
 }
+
+func TestIndexOfEveryReleaseMovesToTheArchive(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join(fixtureDirectory, "*"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("%s has no fixture: %v", fixtureDirectory, err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			fixture := extractFixture(t, path)
+			fixture.config.Archive.CheckpointEventCount = windowEventCount / 2
+			cluster := fixture.startCluster()
+			offset := cluster.archiveRequestID("upgraded")
+			requireDuplicatesBefore(t, cluster.native, offset+1)
+			cluster.requireIntactDisks()
+		})
+	}
+}
