@@ -173,7 +173,7 @@ func TestOutageFailsOnlyIDsOfRemovedEvents(t *testing.T) {
 		}
 		// One merged run has all stored IDs.
 		requestID := formatScatteredID(number)
-		if stored, exists := f.log.originals[requestID]; f.index.HasSummaryMatch(requestID, stored.Offset) != exists || f.index.HasSummaryMatch(requestID, 1<<40) {
+		if stored, exists := f.log.originals[requestID]; f.index.HasSummaryMatch(requestID, stored.Offset, stored.Offset+1) != exists || f.index.HasSummaryMatch(requestID, 1<<40, 1<<41) {
 			t.Fatalf("ID %d of %d archived ones has a wrong result of HasSummaryMatch", number, archivedCount)
 		}
 	}

@@ -51,17 +51,19 @@ func TestArchivedRequestIDsStayUniqueThroughOutageReplacementAndRestore(t *testi
 	gateway, location := cluster.GetMember("gateway-1"), config.Archive.Location
 	_, err := connectToMember(t, gateway).SaveCursor(t.Context(), "billing", cluster.appendFiller(2))
 	requireNoError(t, err)
-	idleProducer := connectToMember(t, gateway)
-	_, err = idleProducer.Append(t.Context(), "idle-1", client.Event{})
-	requireNoError(t, err)
+	idleProducer := connectToMember(t, gateway).NewProducer(client.ProducerConfig{})
+	sendAndFlush := func(requestID string) {
+		err := idleProducer.Append(t.Context(), requestID, func(client.Receipt, error) {}, client.Event{})
+		requireNoError(t, errors.Join(err, idleProducer.Flush(t.Context())))
+	}
+	sendAndFlush("idle-1")
 	offset := cluster.archiveRequestID("archived")
 
 	requireNoError(t, os.Rename(location, location+".unmounted"))
 	cluster.restartAll()
 	cluster.appendFiller(4)
-	// It reconnects, and checks the history by its last append.
-	_, err = idleProducer.Append(t.Context(), "idle-2", client.Event{})
-	requireNoError(t, err)
+	// It reconnects, checks the history by its last append, and names that as `after`.
+	sendAndFlush("idle-2")
 	if reply := postEvent(t, gateway, "archived"); reply.Code != "overloaded" || reply.Outcome != "refused" {
 		t.Errorf("a repeat of an archived ID got %+v, expected a retryable refusal", reply)
 	}

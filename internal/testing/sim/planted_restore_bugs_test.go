@@ -59,6 +59,8 @@ var plantedRestoreBugs = []struct {
 		"s.hashes.archived)\n\t\tif err != nil {", "s.hashes.archived)\n\t\tif err != nil && offsets != nil {"}},
 	{"TestPowerLossAtEveryStepOfAMigrationKeepsEveryID", plantedBug{"unarchived-run-expires", "storage/dedup/adoption.go",
 		"current.endOffset <= expiry.EndOffset", "current.startOffset < expiry.EndOffset"}},
+	{"TestSummaryMatchOrdersOnlyTheSuccessorOfAnAcknowledgedAppend", plantedBug{"summary-match-satisfies-after", "write/sequencer/summary_match.go",
+		"return isAcknowledged &&", "return (true || isAcknowledged) &&"}},
 	{"TestChangedUploadIsNotRecorded", plantedBug{"index-upload-is-not-compared", "archive/index_store.go",
 		"!bytes.Equal(stored, contents)", "!bytes.Equal(stored, stored)"}},
 	{"TestCheckpointKeepsTheIDsOfATrimThatItsStateLacks", plantedBug{"checkpoint-applies-a-later-trim", "archive/checkpoint_build.go",

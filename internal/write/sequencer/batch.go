@@ -40,7 +40,7 @@ func (s *Sequencer) orderReadyAttempts() (states []*idState, batchBytes int) {
 			s.routeAttempt(current)
 		case current.isAheadOfChain():
 			s.holdInChain(current)
-		case current.predecessor != nil && !current.predecessor.satisfiesAfter():
+		case current.predecessor != nil && !current.predecessor.satisfiesAfter() && !current.followsAcknowledgedAppend():
 			s.holdAttempt(current)
 		default:
 			if err := s.claimKafkaSequences(&current.Append); err != nil {

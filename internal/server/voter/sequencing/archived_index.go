@@ -3,6 +3,7 @@ package sequencing
 import (
 	"context"
 	"errors"
+	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,10 +21,17 @@ const (
 
 var errArchivedSearchQueueFull = problem.Errorf(problem.Overloaded, "%d request ID lookups are waiting for the archive", maxQueuedArchivedSearches)
 
-// deferToArchivedIndex takes a job whose request ID matches a summary. That proves nothing, not even for `after`.
+// deferToArchivedIndex takes a job whose request ID a summary does not rule out.
 func (p *lookupPool) deferToArchivedIndex(job lookupJob) {
 	job.reportDeferral()
 	job.reportDeferral = func() {}
+	if requestID, report := job.requestID, job.reportSummaryMatch; report != nil {
+		job.watchArchiveRead(func() {
+			if p.indexer.index.HasSummaryMatch(requestID, 0, math.MaxUint64) {
+				report()
+			}
+		})
+	}
 	select {
 	case p.archivedSearches <- job:
 	default:
@@ -44,7 +52,7 @@ func (p *lookupPool) serveArchivedSearches(ctx context.Context) {
 				result, err := p.lookUpWithArchive(ctx, job.requestID, nil)
 				// A client checks its last append when it reconnects, which an outage of the archive must not prevent.
 				isUnread := err != nil && !errors.As(err, new(batchRequiredError))
-				if isUnread && job.expectedOffset != nil && p.indexer.index.HasSummaryMatch(job.requestID, *job.expectedOffset) {
+				if isUnread && job.expectedOffset != nil && p.indexer.index.HasSummaryMatch(job.requestID, *job.expectedOffset, *job.expectedOffset+1) {
 					result, err = dedup.Result{IsFound: true, Original: dedup.Original{Offset: *job.expectedOffset}}, nil
 				}
 				p.routeResult(job, result, err)

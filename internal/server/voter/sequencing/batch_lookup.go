@@ -86,7 +86,7 @@ func (p *lookupPool) routeResult(job lookupJob, result dedup.Result, err error) 
 		job.reportDeferral()
 		if isArchived {
 			queue = &p.archiveJobs
-			job.watchArchiveRead()
+			job.watchArchiveRead(job.reportUnreadableHit)
 		} else if isOld {
 			queue = &p.localJobs
 		}
@@ -97,13 +97,13 @@ func (p *lookupPool) routeResult(job lookupJob, result dedup.Result, err error) 
 	job.complete(result, err)
 }
 
-// watchArchiveRead calls reportUnreadableHit before a failure of the job, or after archiveReadTimeout.
-func (j *lookupJob) watchArchiveRead() {
-	if j.reportUnreadableHit == nil {
+// watchArchiveRead calls report, unless that is nil, before a failure of the job, or after archiveReadTimeout.
+func (j *lookupJob) watchArchiveRead(report func()) {
+	if report == nil {
 		return
 	}
 	var once sync.Once
-	report, complete := j.reportUnreadableHit, j.complete
+	complete := j.complete
 	timer := time.AfterFunc(archiveReadTimeout, func() { once.Do(report) })
 	j.complete = func(result dedup.Result, err error) {
 		timer.Stop()
