@@ -82,9 +82,23 @@ func (a *Appender) Append(request event.Append, deadline time.Time, callback ser
 // AppendInChain implements chain.Appender.
 func (a *Appender) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
 	a.arrivalCount.Add(1)
+	a.next.AppendInChain(request, position, deadline, a.observeCallback(callback, clock.Now()))
+}
+
+// AppendAll implements chain.BulkAppender.
+func (a *Appender) AppendAll(requests []chain.Request) {
+	a.arrivalCount.Add(uint64(len(requests)))
+	now := clock.Now()
+	for i := range requests {
+		requests[i].Callback = a.observeCallback(requests[i].Callback, now)
+	}
+	chain.AppendAll(a.next, requests)
+}
+
+func (a *Appender) observeCallback(callback service.AppendCallback, now clock.Instant) service.AppendCallback {
 	current := a.observations.Get().(*observation)
-	current.startedAt, current.callback = clock.Now(), callback
-	a.next.AppendInChain(request, position, deadline, current.boundFinish)
+	current.startedAt, current.callback = now, callback
+	return current.boundFinish
 }
 
 func (o *observation) finishAppend(receipt event.Receipt, err error) {

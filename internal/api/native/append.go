@@ -10,6 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 var errDraining = problem.Errorf(problem.NoQuorum, "this member is shutting down; retry through another member")
@@ -34,21 +35,68 @@ func newAppendCall(c *connection, id clientproto.CorrelationID) *appendCall {
 	return call
 }
 
-func (c *connection) startAppend(id clientproto.CorrelationID, request event.Append, link chain.Position, deadline time.Time) {
-	// Drain sets isDraining and then takes the mutex, so it sees every append that is accepted here.
-	c.mutex.Lock()
-	if c.server.isDraining.Load() {
-		c.mutex.Unlock()
-		c.sendError(id, errDraining, problem.NoQuorum)
+// appendGroup is consecutive appends of one read. They share their authorization, their arrival time and the appender's locks.
+type appendGroup struct {
+	arrivalTime time.Time
+	requests    []chain.Request
+}
+
+var appendGroups = sync.Pool{New: func() any { return new(appendGroup) }}
+
+// collectAppend answers an invalid append, and leaves a valid one to submitAppends.
+func (c *connection) collectAppend(frame transport.Frame) {
+	request, err := clientproto.DecodeRequest(frame)
+	if err == nil && c.collected == nil {
+		// The timeout includes authorization, which takes up to auth.StartupTimeout in a new process.
+		arrivalTime := time.Now()
+		if err = c.authorizeRequest(&request); err == nil {
+			c.collected = appendGroups.Get().(*appendGroup)
+			c.collected.arrivalTime = arrivalTime
+		}
+	}
+	if err == nil {
+		err = c.conn.Grant().AuthorizeAppend(&request.Append)
+	}
+	if err != nil {
+		c.submitAppends()
+		c.sendError(request.ID, err, problem.InvalidRequest)
 		return
 	}
-	c.hasAppended = true
-	c.pendingAppendCount++
+	request.Append.ConnectionID = c.id
+	c.omitTrimmedPredecessor(&request.Append, request.ChainPosition)
+	chain.DetachIfDependent(&request.Append, request.ChainPosition)
+	group := c.collected
+	group.requests = append(group.requests, chain.Request{
+		Append: request.Append, Position: request.ChainPosition,
+		Deadline: group.arrivalTime.Add(request.Timeout), Callback: newAppendCall(c, request.ID).boundFinish,
+	})
+	if len(group.requests) == maxGroupedAppends {
+		c.submitAppends()
+	}
+}
+
+// submitAppends must precede every wait of the receiving goroutine.
+func (c *connection) submitAppends() {
+	group := c.collected
+	if group == nil {
+		return
+	}
+	// Drain sets isDraining and then takes the mutex, so it sees every append that is accepted here.
+	c.mutex.Lock()
+	isDraining := c.server.isDraining.Load()
+	c.hasAppended = c.hasAppended || !isDraining
+	c.pendingAppendCount += len(group.requests)
 	c.mutex.Unlock()
-	request.ConnectionID = c.id
-	c.omitTrimmedPredecessor(&request, link)
-	chain.DetachIfDependent(&request, link)
-	chain.Append(c.server.backend.Appender, request, link, deadline, newAppendCall(c, id).boundFinish)
+	if isDraining {
+		for i := range group.requests {
+			group.requests[i].Callback(event.Receipt{}, errDraining)
+		}
+	} else {
+		chain.AppendAll(c.server.backend.Appender, group.requests)
+	}
+	clear(group.requests)
+	group.requests, c.collected = group.requests[:0], nil
+	appendGroups.Put(group)
 }
 
 func (a *appendCall) finishAppend(receipt event.Receipt, err error) {

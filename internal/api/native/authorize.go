@@ -44,8 +44,6 @@ func (c *connection) authorizeRequest(request *clientproto.Request) error {
 	err := c.conn.Grant().Authorize(scopesByKind[request.Kind])
 	if errors.Is(err, problem.Unauthenticated) {
 		c.conn.Abort()
-	} else if err == nil && request.Kind == clientproto.KindAppend {
-		err = c.conn.Grant().AuthorizeAppend(&request.Append)
 	} else if grant := c.conn.Grant(); request.Kind == clientproto.KindCheckKafkaConsumer && grant != nil && grant != auth.MemberGrant {
 		err = problem.Errorf(problem.Forbidden, "only a member may send a request of kind %d", request.Kind)
 	}

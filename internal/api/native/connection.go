@@ -21,6 +21,8 @@ type connection struct {
 	id     uint32
 	// queries is nil until the first query. Only the receiving goroutine uses the field.
 	queries *queryRunner
+	// collected is nil unless appends await submitAppends. Only the receiving goroutine uses it.
+	collected *appendGroup
 	// These four belong to the receiving goroutine. bufferedFrameCount counts the consecutive frames
 	// that had another behind them.
 	delayMeter         queueDelayMeter
@@ -45,6 +47,7 @@ type connection struct {
 func (c *connection) serveRequests() error {
 	c.conn.SetReadSlots(c.server.readSlots)
 	defer func() {
+		c.submitAppends()
 		c.conn.ReleaseReadSlot()
 		if c.queries != nil {
 			c.queries.stop()
@@ -53,6 +56,7 @@ func (c *connection) serveRequests() error {
 	for {
 		// A client that does not read its replies gets no further request served.
 		if c.conn.QueuedBytes() > budget.UnreservedBytes {
+			c.submitAppends()
 			c.conn.ReleaseReadSlot()
 			if err := c.conn.WaitForQueue(context.Background(), budget.UnreservedBytes); err != nil {
 				return err
@@ -66,9 +70,18 @@ func (c *connection) serveRequests() error {
 		if frame.Kind != clientproto.KindAppend && frame.Kind != clientproto.KindPing || c.conn.Grant().MayBlock() {
 			c.conn.ReleaseReadSlot()
 		}
-		c.hasBufferedRequest.Store(c.conn.HasBufferedFrame())
-		if !c.refuseIfStale(frame) {
+		hasBufferedRequest := c.conn.HasBufferedFrame()
+		c.hasBufferedRequest.Store(hasBufferedRequest)
+		switch {
+		case c.refuseIfStale(frame):
+		case frame.Kind == clientproto.KindAppend:
+			c.collectAppend(frame)
+		default:
+			c.submitAppends()
 			c.handleFrame(frame)
+		}
+		if !hasBufferedRequest {
+			c.submitAppends()
 		}
 	}
 }
@@ -86,8 +99,6 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	}
 	backend := &c.server.backend
 	switch request.Kind {
-	case clientproto.KindAppend:
-		c.startAppend(request.ID, request.Append, request.ChainPosition, arrivalTime.Add(request.Timeout))
 	case clientproto.KindRead, clientproto.KindTail, clientproto.KindFind, clientproto.KindElections, clientproto.KindTransfer, clientproto.KindAttest,
 		clientproto.KindClusterCommand, clientproto.KindTrim, clientproto.KindAssignVoter, clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics,
 		clientproto.KindListSettings, clientproto.KindSetSetting,

@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
@@ -203,6 +204,47 @@ func TestPagesLargerThanAFrameAreSplit(t *testing.T) {
 	}{{1, 1, 6}, {2, 1, 6}, {2, 6, 12}, {2, 12, 12}} {
 		if page := conn.expectReply(expected.id, nil).Page; page.From != expected.from || page.NextOffset != expected.nextOffset {
 			t.Fatalf("the page covers [%d, %d), expected %+v", page.From, page.NextOffset, expected)
+		}
+	}
+}
+
+type bulkAppender struct {
+	service.Appender
+	groupSizes chan int
+}
+
+func (a bulkAppender) AppendAll(requests []chain.Request) {
+	a.groupSizes <- len(requests)
+	for _, request := range requests {
+		request.Callback(event.Receipt{Count: 1}, nil)
+	}
+}
+
+func TestAppendsOfOneReadAreSubmittedTogetherAndBeforeOtherRequests(t *testing.T) {
+	backend, appender := servicetest.NewLog().NewBackend(), bulkAppender{groupSizes: make(chan int, 3)}
+	backend.Appender = appender
+	_, address := startServer(t, backend)
+	conn := dialServer(t, address)
+	valid := clientproto.Request{Kind: clientproto.KindAppend, Append: servicetest.NewAppend(t, "a", nil)}
+	invalid, ping := clientproto.Request{Kind: clientproto.KindAppend}, clientproto.Request{Kind: clientproto.KindPing}
+	requests := []clientproto.Request{valid, valid, valid, ping, valid, valid, invalid, valid}
+	for id, request := range requests {
+		request.ID = clientproto.CorrelationID(id)
+		if err := conn.Queue(request.Kind, request.Encode(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	conn.Flush()
+	for id, request := range requests {
+		var expected error
+		if request.Kind == clientproto.KindAppend && request.Append.RequestID == "" {
+			expected = problem.InvalidRequest
+		}
+		conn.expectReply(clientproto.CorrelationID(id), expected)
+	}
+	for _, expected := range []int{3, 2, 1} {
+		if size := <-appender.groupSizes; size != expected {
+			t.Fatalf("a group has %d appends, expected %d", size, expected)
 		}
 	}
 }

@@ -55,6 +55,7 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 	if delay <= header.Timeout && c.server.lateAppends.admitAppend(now) {
 		return false
 	}
+	c.submitAppends()
 	c.server.backend.Resources.CPURefusalCount.Add(1)
 	encoder := wire.Encoder{Buffer: c.idBuffer[:0]}
 	if encoder.PutUvarint(uint64(header.ID)); c.conn.Queue(clientproto.KindProblem, encoder.Buffer, encodedStaleRefusal) != nil {

@@ -9,6 +9,8 @@ const readSlotCount = 32
 const (
 	// maxConcurrentFinds bounds the goroutines of one connection.
 	maxConcurrentFinds = 64
+	// maxGroupedAppends bounds how long one connection holds the lock of the path to the leader.
+	maxGroupedAppends = 64
 	// flushesPerGoroutine queued connections, about 300 µs of writes, start another goroutine of the replyFlusher.
 	flushesPerGoroutine = 32
 	// progressBytes is the part of a page that a client must accept to postpone its eviction.
