@@ -15,26 +15,26 @@ import (
 // drainNotice is a server's statement that it is about to stop. The session's mutex guards it.
 type drainNotice struct {
 	isReceived bool
-	moveSpread time.Duration
+	timeout    time.Duration
 	// handler runs once on its own goroutine, when both it and the notice are there.
-	handler func(moveSpread time.Duration)
+	handler func(drainTimeout time.Duration)
 }
 
 func (n *drainNotice) startHandler() {
 	if n.isReceived && n.handler != nil {
-		go n.handler(n.moveSpread)
+		go n.handler(n.timeout)
 		n.handler = nil
 	}
 }
 
-func (s *session) recordDrainNotice(moveSpread time.Duration) {
+func (s *session) recordDrainNotice(drainTimeout time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.drain.isReceived, s.drain.moveSpread = true, moveSpread
+	s.drain.isReceived, s.drain.timeout = true, drainTimeout
 	s.drain.startHandler()
 }
 
-func (s *session) setDrainHandler(handler func(moveSpread time.Duration)) {
+func (s *session) setDrainHandler(handler func(drainTimeout time.Duration)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.drain.handler = handler
@@ -47,12 +47,13 @@ func (s *session) isDraining() bool {
 	return s.drain.isReceived
 }
 
-// leaveDrainingServer replaces draining at a random time within moveSpread. It serves until another session is verified, so no call waits for a handshake.
-func (p *sessionPool) leaveDrainingServer(draining *session, preferredRole Role, moveSpread time.Duration) {
-	if p.servers.recordDrain(draining.address); moveSpread == 0 {
+// leaveDrainingServer replaces draining at a random time early in drainTimeout. It serves until another session is verified,
+// so no call waits for a handshake.
+func (p *sessionPool) leaveDrainingServer(draining *session, preferredRole Role, drainTimeout time.Duration) {
+	if p.servers.recordDrain(draining.address, drainTimeout); drainTimeout < moveSpreadDivisor {
 		return
 	}
-	delay, limit := rand.N(moveSpread), time.Duration(0)
+	delay, limit := rand.N(drainTimeout/moveSpreadDivisor), time.Duration(0)
 	for notify.Sleep(p.servers.ctx, delay) && draining.isUsable() {
 		// The draining address comes last. It may be that of a load balancer.
 		candidates := slices.DeleteFunc(p.servers.listCandidates(preferredRole), func(known server) bool { return !canSubstitute(known.role, preferredRole) })
@@ -99,11 +100,11 @@ func (p *sessionPool) moveAppends(previous, next *session) {
 	}
 }
 
-func (s *serverSet) recordDrain(address string) {
+func (s *serverSet) recordDrain(address string, drainTimeout time.Duration) {
 	s.recordFailure(address)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if known := s.findLocked(address); known != nil {
-		known.hasDrained = true
+		known.drainEndTime = time.Now().Add(drainTimeout)
 	}
 }

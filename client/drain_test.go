@@ -20,7 +20,7 @@ type countingServer struct {
 }
 
 func startCountingServer(t *testing.T, log *servicetest.Log) *countingServer {
-	server := &countingServer{drain: &service.DrainState{MoveSpread: time.Millisecond}}
+	server := &countingServer{drain: &service.DrainState{Timeout: time.Millisecond}}
 	backend := replaceAppender(log, func(request event.Append, deadline time.Time, callback service.AppendCallback) {
 		server.appendCount.Add(1)
 		log.Append(request, deadline, callback)

@@ -44,7 +44,7 @@ func (p *sessionPool) replaceWithGateway(current *session, gateway server) (hasM
 		return false
 	}
 	// The client may have left this gateway because it was slow.
-	mayBeSlow := current.role == service.RoleGateway && !gateway.hasDrained
+	mayBeSlow := current.role == service.RoleGateway && gateway.drainEndTime.IsZero()
 	if opened.role != service.RoleGateway || mayBeSlow && !p.isAsFast(opened, current) {
 		opened.close()
 		return false
@@ -85,10 +85,13 @@ func (s *serverSet) listLeftGateways(currentAddress string) (left []server) {
 	return left
 }
 
-// findLeftGateway takes those gateways in turn. One that has announced its stop is expected back soon, and any other only after failurePenalty.
+// findLeftGateway takes those gateways in turn. One that has announced its stop is due after its drain, and any other after failurePenalty.
 func (s *serverSet) findLeftGateway(currentAddress string) (server, bool) {
 	due := slices.DeleteFunc(s.listLeftGateways(currentAddress), func(known server) bool {
-		return !known.hasDrained && time.Since(known.failureTime) <= failurePenalty
+		if !known.drainEndTime.IsZero() {
+			return time.Now().Before(known.drainEndTime)
+		}
+		return time.Since(known.failureTime) <= failurePenalty
 	})
 	if len(due) == 0 {
 		return server{}, false
@@ -101,8 +104,8 @@ func (s *serverSet) recordAdoption(address string, isDraining bool) (isConfigure
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	known := s.findLocked(address)
-	if known != nil {
-		known.hasDrained = isDraining
+	if known != nil && !isDraining {
+		known.drainEndTime = time.Time{}
 	}
 	return known != nil && known.isConfigured
 }

@@ -20,7 +20,7 @@ var (
 // watchSession makes opened move its calls to another server if its own turns out to be the slower, or is about to stop.
 func (p *sessionPool) watchSession(opened *session, preferredRole Role) {
 	opened.setComparison(func() { p.compareServers(opened, preferredRole) })
-	opened.setDrainHandler(func(moveSpread time.Duration) { p.leaveDrainingServer(opened, preferredRole, moveSpread) })
+	opened.setDrainHandler(func(drainTimeout time.Duration) { p.leaveDrainingServer(opened, preferredRole, drainTimeout) })
 }
 
 // compareServers dials only now. A standing second connection would double the handshakes of every

@@ -25,9 +25,9 @@ type server struct {
 	// role and zone are empty while they are unknown.
 	role Role
 	zone string
-	// hasDrained is true from the server's announcement of its stop until appends use it again.
-	hasDrained  bool
-	failureTime time.Time
+	// drainEndTime is the latest time of the stop that the server has announced. It is zero once appends use the server again.
+	drainEndTime time.Time
+	failureTime  time.Time
 	// stallTime is when appends last left this gateway because it gave no receipt.
 	stallTime time.Time
 	// minHedgeDelay is the least time that the preceding candidate gets before this one starts beside it. It doubles with each

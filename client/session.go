@@ -246,7 +246,7 @@ func (s *session) receiveReplies() error {
 			return err
 		}
 		if reply.Kind == clientproto.KindDraining {
-			s.recordDrainNotice(reply.MoveSpread)
+			s.recordDrainNotice(reply.DrainTimeout)
 			continue
 		}
 		handler, err := s.takeHandler(&reply)

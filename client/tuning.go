@@ -63,7 +63,11 @@ var configuredReturnDelays = backoff.Policy{Min: time.Second, Max: failurePenalt
 // drainRetryDelays separate the attempts to leave a server that is about to stop. Each tries maxDrainCandidates others.
 var drainRetryDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: time.Second}
 
-const maxDrainCandidates = 4
+const (
+	maxDrainCandidates = 4
+	// Clients spread their moves over the first 1/moveSpreadDivisor of a drain, so that their handshakes delay no append.
+	moveSpreadDivisor = 4
+)
 
 // laggingHedgeDelays are the values of server.minHedgeDelay.
 var laggingHedgeDelays = backoff.Policy{Min: firstHedgeDelay, Max: connectTimeout}

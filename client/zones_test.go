@@ -60,7 +60,7 @@ func TestSilentZoneCostsOneTimeout(t *testing.T) {
 	}
 }
 
-func TestReturnIsDueAtOnceOnlyAfterAnAnnouncedStop(t *testing.T) {
+func TestReturnIsDueAfterTheDrainOrThePenalty(t *testing.T) {
 	const first, second, third = "10.0.0.1:7400", "10.0.0.2:7400", "10.0.0.3:7400"
 	servers := newServerSet(t.Context(), Config{Servers: []string{first, second, third}})
 	for _, address := range []string{first, second, third} {
@@ -72,12 +72,14 @@ func TestReturnIsDueAtOnceOnlyAfterAnAnnouncedStop(t *testing.T) {
 			t.Fatalf("appends would return to %q, expected %q", target.address, expected)
 		}
 	}
-	servers.recordDrain(third)
+	servers.recordDrain(third, 0)
 	servers.recordFailure(first)
 	expectTarget("")
 	servers.servers[0].failureTime = time.Now().Add(-failurePenalty - time.Second)
 	expectTarget(first)
-	servers.recordDrain(first)
+	servers.recordDrain(first, time.Hour)
+	expectTarget("")
+	servers.recordDrain(first, 0)
 	expectTarget(first)
 	servers.recordAdoption(first, false)
 	expectTarget("")

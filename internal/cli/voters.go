@@ -50,7 +50,7 @@ func newVoterListCommand() *cobra.Command {
 			slots[slot] = slotReport{Slot: slot, VoterAssignment: assignment, State: "unreachable"}
 			for _, voter := range report.Voters {
 				if voter.Status != nil && voter.Name == assignment.Name && voter.Address == assignment.Address {
-					slots[slot].State, slots[slot].Zone = string(voter.State), cmp.Or(voter.Status.Zone, assignment.Zone)
+					slots[slot].State, slots[slot].Zone = string(voter.State), cmp.Or(voter.Zone, assignment.Zone)
 				}
 			}
 			directoryID := ""

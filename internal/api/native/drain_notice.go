@@ -11,7 +11,7 @@ func (s *Server) sendDrainNotices() {
 // sendDrainNotice follows both the announcement and the client's query, so a client may get the notice twice.
 func (c *connection) sendDrainNotice() {
 	if drain := c.server.backend.Drain; c.watchesDrain.Load() && drain.IsAnnounced() {
-		c.queueReply(&clientproto.Reply{Kind: clientproto.KindDraining, MoveSpread: drain.MoveSpread})
+		c.queueReply(&clientproto.Reply{Kind: clientproto.KindDraining, DrainTimeout: drain.Timeout})
 		c.conn.Flush()
 	}
 }

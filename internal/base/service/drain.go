@@ -32,8 +32,8 @@ func GetDrainLimits(serving context.Context) DrainLimits {
 // DrainState tells a member's APIs that it is about to stop, while it still serves. It is safe for concurrent use.
 // A nil DrainState is never announced.
 type DrainState struct {
-	// MoveSpread is the time over which the member's clients spread their moves. With 0, they move when their connections close.
-	MoveSpread time.Duration
+	// Timeout is the longest time that the member serves after the announcement.
+	Timeout time.Duration
 
 	isAnnounced atomic.Bool
 	// lastProbeTime is nil before the first request for /readyz.

@@ -21,7 +21,7 @@ import (
 //	              or if filtered, the log position, the log position's append if flagged, and the records of an event.Selection
 //	KindDocument  JSON, to the end of the payload
 //	KindDone      empty
-//	KindDraining  move spread ms uvarint
+//	KindDraining  drain timeout ms uvarint
 //	KindProblem   problem.Error | from wire version 4, and only if it is not 0: retry delay ms uvarint
 type Reply struct {
 	Kind transport.Kind
@@ -31,8 +31,8 @@ type Reply struct {
 	Page     service.Page
 	Document []byte
 	Problem  *problem.Error
-	// MoveSpread is service.DrainState.MoveSpread.
-	MoveSpread time.Duration
+	// DrainTimeout is service.DrainState.Timeout.
+	DrainTimeout time.Duration
 }
 
 // Err returns Problem as an error, which is nil for a successful reply.
@@ -71,7 +71,7 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 	case KindReceipt:
 		return conn.Queue(r.Kind, AppendReceipt(encoder.Buffer[:0], r.ID, r.Receipt))
 	case KindDraining:
-		encodeDuration(&encoder, r.MoveSpread)
+		encodeDuration(&encoder, r.DrainTimeout)
 	case KindDocument:
 		return conn.Queue(r.Kind, encoder.Buffer, r.Document)
 	case KindProblem:
@@ -130,7 +130,7 @@ func DecodeReply(frame transport.Frame) (Reply, error) {
 			reply.Problem.RetryDelay = time.Duration(min(decoder.ReadUvarint(), uint64(service.MaxTimeout.Milliseconds()))) * time.Millisecond
 		}
 	case KindDraining:
-		reply.MoveSpread = decodeDuration(decoder)
+		reply.DrainTimeout = decodeDuration(decoder)
 	case KindDone:
 	default:
 		decoder.Failf("frame kind %d is not a reply", frame.Kind)

@@ -70,7 +70,7 @@ func Open(config Config) (*Host, error) {
 	h.Metrics, h.Scheduler = metrics.NewRegistry(), new(background.Scheduler)
 	h.clientCounters.native, h.clientCounters.http = h.Metrics.NewConnectionCounter("native"), h.Metrics.NewConnectionCounter("http")
 	h.clientCounters.kafka = h.Metrics.NewConnectionCounter("kafka")
-	h.Drain = &service.DrainState{MoveSpread: config.DrainTimeout / moveSpreadDivisor}
+	h.Drain = &service.DrainState{Timeout: config.DrainTimeout}
 	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: config.Retained.resolver, SourceIP: bound.getSourceIP()}
 	if err := h.requireClusterID(); err != nil {
 		h.Close()

@@ -53,8 +53,6 @@ const seedUpdateInterval = 250 * time.Millisecond
 const (
 	// DefaultDrainTimeout exceeds the 6 s in which a default HAProxy takes a server out, and is below the 10 s after which Docker kills it.
 	DefaultDrainTimeout = 8 * time.Second
-	// Clients spread their moves over the first 1/moveSpreadDivisor of the drain, so that their handshakes delay no append.
-	moveSpreadDivisor = 4
 	// maxProbeInterval is the longest interval of a load balancer's checks.
 	maxProbeInterval   = time.Minute
 	drainCheckInterval = 20 * time.Millisecond

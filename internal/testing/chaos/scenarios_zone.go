@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/tools/loadgen"
 )
@@ -88,7 +90,17 @@ func measureSurvivorWait(lostMembers selector, steps ...step) step {
 }
 
 func restartGracefully(members selector) step {
-	return composeSteps(injectFor(0, terminate, members), expectStatus(isRecovered, members))
+	return composeSteps(injectFor(0, terminate, members), func(r *run) error {
+		const maxConcurrentPolls = 16
+		var polls errgroup.Group
+		polls.SetLimit(maxConcurrentPolls)
+		for _, name := range members(r) {
+			polls.Go(func() error {
+				return r.pollUntil(name+" ready", func() error { return isRecovered.checkMember(r.ctx, r.cluster.GetMember(name)) })
+			})
+		}
+		return polls.Wait()
+	})
 }
 
 func restartGroups(r *run) error {

@@ -69,7 +69,7 @@ func requireHTTPText(t *testing.T, method, url, body string, expectedCode int, e
 }
 
 // waitForBody polls url until its body contains every expected string.
-func waitForBody(t *testing.T, url string, expected ...string) {
+func waitForBody(t testing.TB, url string, expected ...string) {
 	t.Helper()
 	waitUntil(t, func() error {
 		response, err := httpClient.Get(url)

@@ -60,7 +60,21 @@ func TestUpgradeFromTheReleasedVersion(t *testing.T) {
 		c.appendFiller(1)
 		c.requireEqualLogs()
 		c.requireReleasedFeatureLevel()
+		c.requireZoneAfterUpgrade("gateway-1", "voter-3")
 	})
+}
+
+// requireZoneAfterUpgrade gives a member a zone and a drain beside the last released member, which must list it throughout.
+func (c mixedCluster) requireZoneAfterUpgrade(zonedName, releasedName string) {
+	requireNoError(c.t, c.RestartWithFlags([]string{"--zone", "west", "--drain-timeout", "1h"}, zonedName))
+	c.waitUntilReady()
+	zoned, membersURL := c.GetMember(zonedName), c.GetMember(releasedName).HTTPURL+"/v1/members"
+	waitForBody(c.t, zoned.HTTPURL+"/readyz", "true")
+	requireNoError(c.t, syscall.Kill(zoned.PID, syscall.SIGTERM))
+	waitForBody(c.t, membersURL, `"draining"`)
+	requireNoError(c.t, c.RestartWithFlags([]string{"--drain-timeout", "0s"}, zonedName))
+	c.restartWithBinary(c.currentBinary, releasedName)
+	waitForBody(c.t, membersURL, `"west"`)
 }
 
 // upgradeUnderLoad upgrades the members in the order of names, while clients of both releases

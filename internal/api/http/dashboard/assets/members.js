@@ -4,9 +4,9 @@ import { SlownessTracker } from "./slowness.js";
 import { Table } from "./table.js";
 
 export const roles = ["voter", "follower", "gateway"];
-// A member's health is its gossip state, or "slow" if it is alive and there is evidence of that.
+// A member's health is its gossip state, or, if it is alive, "draining" before its stop and "slow" if there is evidence of that.
 // A voter that gossip does not list is "unreachable" unless it sends its status.
-const healthsByUrgency = ["dead", "unreachable", "suspect", "slow", "left", "alive"];
+const healthsByUrgency = ["dead", "unreachable", "suspect", "slow", "draining", "left", "alive"];
 
 export function createMemberLink({ name, http_url: url }) {
   return createElement("a", /^https?:\/\//.test(url) ? { href: url } : {}, name);
@@ -56,6 +56,7 @@ export class MemberPanels {
     if (member.state !== "alive") {
       return { ...member, health: member.state, evidence: member.accusations?.map(({ accuser, reason }) => `${reason} (${accuser})`) ?? [] };
     }
+    if (member.impairments?.some(({ cause }) => cause === "draining")) return { ...member, health: "draining", evidence: [] };
     const evidence = this.#slowness.listEvidence(member);
     return { ...member, health: evidence.length ? "slow" : "alive", evidence };
   }
