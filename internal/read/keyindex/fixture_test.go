@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,9 @@ func (a *testArchive) WriteDerivedObject(ctx context.Context, key string, conten
 
 // testCluster runs members on loopback sockets. Each has the whole log in memory.
 type testCluster struct {
-	t segmenttest.T
+	// start is the last trimmed batch, or nil.
+	start atomic.Pointer[event.LogPosition]
+	t     segmenttest.T
 	// batches is the committed log, and offsetsByKey the result of a scan of it.
 	batches      []event.Batch
 	offsetsByKey map[string][]event.Offset
@@ -156,6 +159,7 @@ func (c *testCluster) startMember(role service.Role, name string, newHandler fun
 	m := &testMember{Endpoint: service.Endpoint{Name: name, Address: listener.Addr().String()}, role: role}
 	m.log = feed.New(feed.Config{
 		Role: service.RoleVoter, TailBytes: 1 << 30, Dialer: transport.Dialer{Identity: identity}, Confirmer: m, ListEndpoints: c.listEndpoints,
+		GetStart:      func() event.LogPosition { return *cmp.Or(c.start.Load(), new(event.LogPosition)) },
 		GetLeadership: func() service.Leadership { return service.Leadership{} }, Scheduler: new(background.Scheduler), Logger: slog.New(slog.DiscardHandler),
 	})
 	m.log.Publish(c.batches)

@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
@@ -190,4 +191,25 @@ func TestS3RefusedKeysAndCorruptObjectsAreReported(t *testing.T) {
 			t.Errorf("the log, command or status of %s has the secret (%v)", member.Name, err)
 		}
 	}
+}
+
+func TestS3DeletesTrimmedObjects(t *testing.T) {
+	t.Parallel()
+	config := planArchiveCluster(t, startS3Proxy(t).Config)
+	cluster := startPlannedCluster(t, config)
+	cluster.appendFiller(windowEventCount)
+	startOffset := cluster.appendKeyedEvent("kept")
+	cluster.waitForStatus(hasArchived(startOffset + 1))
+	cluster.runCommand("config", "set", "trim-grace-period", "1s")
+	cluster.runTrim("--before", fmt.Sprint(startOffset))
+	status := cluster.waitForStatus(func(s service.Status) bool { return s.Archive.TotalBytes < 8*fillerEventBytes })
+	store, err := objectstore.Open(config.Archive.Config)
+	requireNoError(t, err)
+	requireNoError(t, store.ListKeys(t.Context(), status.ClusterID+"/objects", func(key string) {
+		if strings.Contains(key, "/000000001-") {
+			t.Errorf("the bucket still has %s", key)
+		}
+	}))
+	verify := []string{"quorlog", "archive", "verify", "--archive", config.Archive.Location, "--archive-credentials", config.Archive.CredentialsFile}
+	startProcess(t, verify).waitForExit(0, "The archive is complete")
 }
