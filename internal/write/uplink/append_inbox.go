@@ -1,7 +1,7 @@
 package uplink
 
 import (
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,63 +15,64 @@ import (
 // appendInbox takes the appends that find Client.mutex locked. Waiting for it would form a convoy: once one goroutine has
 // waited 1 ms, sync.Mutex passes ownership in order, and each append costs a wake-up. See journal/blocks.md.
 type appendInbox struct {
-	newest atomic.Pointer[inboxAppend]
-	// byteCount may exceed maxInboxBytes by one append for each concurrent caller.
+	newest atomic.Pointer[appendGroup]
+	// byteCount may exceed maxInboxBytes by one group for each concurrent caller.
 	byteCount atomic.Int64
 	// hasSubmitter is true while a goroutine has yet to lock the mutex and submit the appends.
 	hasSubmitter atomic.Bool
 }
 
-type inboxAppend struct {
-	// next is the older append in the inbox, and the newer one in the result of takeAll.
-	next     *inboxAppend
-	entry    block.Entry
-	deadline clock.Instant
-	callback service.AppendCallback
+type appendGroup struct {
+	// next is the older group in the inbox, and the newer one in the result of takeAll.
+	next      *appendGroup
+	requests  []chain.Request
+	byteCount int64
 }
 
-var inboxAppendPool = sync.Pool{New: func() any { return new(inboxAppend) }}
-
-func (b *appendInbox) add(added *inboxAppend) {
-	b.byteCount.Add(int64(block.GetCost(&added.entry.Append)))
+func (b *appendInbox) addAll(requests []chain.Request) {
+	added := &appendGroup{requests: slices.Clone(requests)}
+	for i := range requests {
+		added.byteCount += int64(block.GetCost(&requests[i].Append))
+	}
+	b.byteCount.Add(added.byteCount)
 	for isAdded := false; !isAdded; {
 		added.next = b.newest.Load()
 		isAdded = b.newest.CompareAndSwap(added.next, added)
 	}
 }
 
-func (b *appendInbox) takeAll() (oldest *inboxAppend) {
+func (b *appendInbox) takeAll() (oldest *appendGroup) {
 	if b.newest.Load() == nil {
 		return nil
 	}
-	byteCount := 0
 	for current := b.newest.Swap(nil); current != nil; {
-		byteCount += block.GetCost(&current.entry.Append)
+		b.byteCount.Add(-current.byteCount)
 		current.next, oldest, current = oldest, current, current.next
 	}
-	b.byteCount.Add(-int64(byteCount))
 	return oldest
 }
 
-// AppendInChain implements chain.Appender. The appends of one goroutine keep their order.
+// AppendInChain implements chain.Appender.
 func (c *Client) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
-	entry, inbox := block.Entry{Append: request, ChainPosition: position}, &c.inbox
-	switch {
+	c.AppendAll([]chain.Request{{Append: request, Position: position, Deadline: deadline, Callback: callback}})
+}
+
+// AppendAll implements chain.BulkAppender. The appends of one goroutine keep their order.
+func (c *Client) AppendAll(requests []chain.Request) {
+	switch inbox := &c.inbox; {
 	case !inbox.hasSubmitter.Load() && c.mutex.TryLock():
 	case inbox.byteCount.Load() >= maxInboxBytes:
 		c.mutex.Lock()
 	default:
-		added := inboxAppendPool.Get().(*inboxAppend)
-		added.entry, added.deadline, added.callback = entry, clock.FromTime(deadline), callback
-		inbox.add(added)
-		if !inbox.hasSubmitter.Load() && !inbox.hasSubmitter.Swap(true) {
+		inbox.addAll(requests)
+		if !inbox.hasSubmitter.Swap(true) {
 			go c.submitInbox()
 		}
 		return
 	}
 	now := clock.Now()
 	c.submitInboxLocked(now)
-	c.forwarder.SubmitAppend(now, &entry, clock.FromTime(deadline), appendCompletion(callback))
+	c.submitAppendsLocked(now, requests)
 	c.unlockAndPerform(now, c.requestStepLocked(now))
 }
 
@@ -83,10 +84,15 @@ func (c *Client) submitInbox() {
 }
 
 func (c *Client) submitInboxLocked(now clock.Instant) {
-	for current := c.inbox.takeAll(); current != nil; {
-		submitted := current
-		c.forwarder.SubmitAppend(now, &submitted.entry, submitted.deadline, appendCompletion(submitted.callback))
-		current, *submitted = submitted.next, inboxAppend{}
-		inboxAppendPool.Put(submitted)
+	for group := c.inbox.takeAll(); group != nil; group = group.next {
+		c.submitAppendsLocked(now, group.requests)
+	}
+}
+
+func (c *Client) submitAppendsLocked(now clock.Instant, requests []chain.Request) {
+	for i := range requests {
+		request := &requests[i]
+		entry := block.Entry{Append: request.Append, ChainPosition: request.Position}
+		c.forwarder.SubmitAppend(now, &entry, clock.FromTime(request.Deadline), appendCompletion(request.Callback))
 	}
 }
