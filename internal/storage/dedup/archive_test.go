@@ -38,6 +38,7 @@ func TestArchivedIndexMatchesMapModel(t *testing.T) {
 			Hash:            newWeakHash(rapid.SampledFrom([]int{7, 64}).Draw(t, "hashBits")),
 			MemoryBytes:     rapid.SampledFrom([]int64{1, 64 << 10, 1 << 20}).Draw(t, "memoryBytes"),
 			MaxTableEntries: rapid.SampledFrom([]int{1, 7, 100}).Draw(t, "maxTableEntries"),
+			ThreadCount:     rapid.SampledFrom([]int{1, 4}).Draw(t, "threadCount"),
 		})
 		f.writer.SplitEntryCount = rapid.SampledFrom([]int{0, 150}).Draw(t, "splitEntryCount")
 		defer func() { f.index.Close() }()
@@ -172,7 +173,7 @@ func TestOutageFailsOnlyIDsOfRemovedEvents(t *testing.T) {
 		}
 		// One merged run has all stored IDs.
 		requestID := formatScatteredID(number)
-		if stored, exists := f.log.originals[requestID]; f.index.HasSummaryMatch(requestID, stored.Offset) != exists || f.index.HasSummaryMatch(requestID, 1<<40) {
+		if stored, exists := f.log.originals[requestID]; f.index.HasSummaryMatch(requestID, stored.Offset, stored.Offset+1) != exists || f.index.HasSummaryMatch(requestID, 1<<40, 1<<41) {
 			t.Fatalf("ID %d of %d archived ones has a wrong result of HasSummaryMatch", number, archivedCount)
 		}
 	}

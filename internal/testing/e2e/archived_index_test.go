@@ -51,17 +51,19 @@ func TestArchivedRequestIDsStayUniqueThroughOutageReplacementAndRestore(t *testi
 	gateway, location := cluster.GetMember("gateway-1"), config.Archive.Location
 	_, err := connectToMember(t, gateway).SaveCursor(t.Context(), "billing", cluster.appendFiller(2))
 	requireNoError(t, err)
-	idleProducer := connectToMember(t, gateway)
-	_, err = idleProducer.Append(t.Context(), "idle-1", client.Event{})
-	requireNoError(t, err)
+	idleProducer := connectToMember(t, gateway).NewProducer(client.ProducerConfig{})
+	sendAndFlush := func(requestID string) {
+		err := idleProducer.Append(t.Context(), requestID, func(client.Receipt, error) {}, client.Event{})
+		requireNoError(t, errors.Join(err, idleProducer.Flush(t.Context())))
+	}
+	sendAndFlush("idle-1")
 	offset := cluster.archiveRequestID("archived")
 
 	requireNoError(t, os.Rename(location, location+".unmounted"))
 	cluster.restartAll()
 	cluster.appendFiller(4)
-	// It reconnects, and checks the history by its last append.
-	_, err = idleProducer.Append(t.Context(), "idle-2", client.Event{})
-	requireNoError(t, err)
+	// It reconnects, checks the history by its last append, and names that as `after`.
+	sendAndFlush("idle-2")
 	if reply := postEvent(t, gateway, "archived"); reply.Code != "overloaded" || reply.Outcome != "refused" {
 		t.Errorf("a repeat of an archived ID got %+v, expected a retryable refusal", reply)
 	}
@@ -112,4 +114,22 @@ func TestArchivedIndexGrowsUnderLoadAndKills(t *testing.T) {
 		cluster.requireDuplicate(requestID, offset)
 	}
 	cluster.requireIntactDisks()
+}
+
+func TestIndexOfEveryReleaseMovesToTheArchive(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join(fixtureDirectory, "*"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("%s has no fixture: %v", fixtureDirectory, err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			fixture := extractFixture(t, path)
+			fixture.config.Archive.CheckpointEventCount = windowEventCount / 2
+			cluster := fixture.startCluster()
+			offset := cluster.archiveRequestID("upgraded")
+			requireDuplicatesBefore(t, cluster.native, offset+1)
+			cluster.requireIntactDisks()
+		})
+	}
 }
