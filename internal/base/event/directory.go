@@ -21,32 +21,43 @@ type DirectoryEntry struct {
 type directoryEncoder struct {
 	entries wire.Encoder
 	topics  topicEncoder
+	keys    keyHashEncoder
 }
 
 // appendDirectory takes the uncompressed lengths of the writer runs and of the appends' payloads.
-func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch, writerRunsLength, payloadBytes int) []byte {
+// listsKeys adds the hashes of the keys, unless they would take too much space.
+func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch, writerRunsLength, payloadBytes int, listsKeys bool) []byte {
 	defer e.topics.reset()
+	e.keys.reset(listsKeys)
 	e.entries.Buffer, e.topics.getPartitionCount = e.entries.Buffer[:0], draft.FindPartitionCount
 	for i := range draft.Appends {
 		request := &draft.Appends[i]
 		e.entries.PutString(request.RequestID)
 		finishDirectoryEntry(&e.entries, request.EventCount, len(request.Payload), request.HashContent())
 		// Hashing has loaded the payload into the CPU's cache. A separate pass would wait for memory twice for each append.
-		e.topics.addAppend(request)
+		e.topics.addAppend(request, &e.keys)
 	}
+	listsKeys = listsKeys && len(e.keys.encoded) <= payloadBytes/keyHashesDivisor
 	encoder := wire.Encoder{Buffer: header}
-	if topicList := e.topics.encodeTopicList(); len(topicList) > 0 || writerRunsLength > 0 || draft.LatestTime != 0 {
+	if topicList := e.topics.encodeTopicList(); len(topicList) > 0 || writerRunsLength > 0 || draft.LatestTime != 0 || listsKeys {
 		encoder.PutBytes(topicList)
 		finishDirectoryEntry(&encoder, 0, writerRunsLength, 0)
 	}
 	const maxEntryOverheadBytes = 16
 	freeBytes := MaxBatchBytes - len(encoder.Buffer) - len(e.entries.Buffer) - writerRunsLength - payloadBytes - maxEntryOverheadBytes - latestTimeEntryBytes
+	if listsKeys {
+		freeBytes -= len(e.keys.encoded) + maxEntryOverheadBytes
+	}
 	if summary := e.topics.encodeSummary(); len(summary) > 0 && len(summary) <= freeBytes {
 		encoder.PutBytes(summary)
 		finishDirectoryEntry(&encoder, 0, 0, partitionSummaryKind)
 	}
 	if draft.LatestTime != 0 && freeBytes >= 0 {
 		encodeLatestTimeEntry(&encoder, draft.LatestTime)
+	}
+	if listsKeys {
+		encoder.PutBytes(e.keys.encoded)
+		finishDirectoryEntry(&encoder, 0, 0, keyHashesKind)
 	}
 	return append(encoder.Buffer, e.entries.Buffer...)
 }

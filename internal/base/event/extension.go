@@ -15,7 +15,7 @@ const MaxAutomaticTopics = 1000
 //	as its request ID  topic bytes...   the distinct topics, which voters register without decoding events
 //	as its payload     (append count uvarint | writer bytes)...   compressed with the other payloads
 //
-// Its content hash is 0. partition_summary.go and latest_time.go have the entries that may follow it.
+// Its content hash is 0. partition_summary.go, latest_time.go and key_hashes.go have the entries that may follow it.
 
 // getExtension returns the zero value if the batch has no extension.
 func (b Batch) getExtension() DirectoryEntry {
@@ -25,6 +25,20 @@ func (b Batch) getExtension() DirectoryEntry {
 		}
 	}
 	return DirectoryEntry{}
+}
+
+// findEntry returns the request ID of the entry without events whose content hash is kind.
+func (b Batch) findEntry(kind ContentHash) (content []byte, exists bool) {
+	for directory := wire.NewDecoder(b[BatchHeaderBytes:b.getDirectoryEnd()]); directory.Len() > 0; {
+		entry := decodeDirectoryEntry(directory, 0)
+		if entry.EventCount > 0 {
+			break
+		}
+		if entry.ContentHash == kind {
+			return entry.RequestID, true
+		}
+	}
+	return nil, false
 }
 
 // IterateTopics yields the first MaxAutomaticTopics distinct topics of the batch's events. They alias the batch.

@@ -21,14 +21,8 @@ func encodeLatestTimeEntry(encoder *wire.Encoder, latestTime Timestamp) {
 // GetLatestTime returns the latest time at which the batch may have been built. It equals
 // Timestamp unless the voters' clocks disagreed.
 func (b Batch) GetLatestTime() Timestamp {
-	for directory := wire.NewDecoder(b[BatchHeaderBytes:b.getDirectoryEnd()]); directory.Len() > 0; {
-		entry := decodeDirectoryEntry(directory, 0)
-		if entry.EventCount > 0 {
-			break
-		}
-		if entry.ContentHash == latestTimeKind {
-			return max(Timestamp(wire.NewDecoder(entry.RequestID).ReadUint64()), b.Timestamp())
-		}
+	if content, exists := b.findEntry(latestTimeKind); exists {
+		return max(Timestamp(wire.NewDecoder(content).ReadUint64()), b.Timestamp())
 	}
 	return b.Timestamp()
 }

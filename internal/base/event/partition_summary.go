@@ -101,11 +101,13 @@ type topicEncoder struct {
 	encoded    wire.Encoder
 }
 
-func (e *topicEncoder) addAppend(request *Append) {
+// addAppend also gives keys the key of each event, which spares it a second scan.
+func (e *topicEncoder) addAppend(request *Append, keys *keyHashEncoder) {
 	view := RecordView{Record: Record{RequestID: request.RequestID}}
 	events, runs := wire.NewDecoder(request.Payload), wire.NewDecoder(request.Payload)
 	for range request.EventCount {
 		view.scanEvent(runs)
+		keys.addKey(view.Key)
 	}
 	// scannedCount is the number of events that precede the position of events.
 	for end, scannedCount := 0, 0; runs.Len() > 0; {

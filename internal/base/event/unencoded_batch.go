@@ -25,8 +25,8 @@ type UnencodedBatch struct {
 	Appends []Append
 	// ControlRecords are an alternative to Appends, with the same bound.
 	ControlRecords []ControlRecord
-	// FindPartitionCount, unless nil, gives the batch a partition summary. It returns the count of a registered topic,
-	// or 0 for any topic, which only makes the summary longer. It must not block.
+	// FindPartitionCount, unless nil, gives the batch a partition summary, and key hashes if it is large. It returns the count of
+	// a registered topic, or 0 for any topic, which only makes the summary longer. It must not block.
 	FindPartitionCount func(topic string) int
 }
 
@@ -66,11 +66,14 @@ func (d *UnencodedBatch) Encode(codec Codec) DetachedBatch {
 	defer encodeBufferPool.Put(buffers)
 	buffers.writerRuns = appendWriterRuns(buffers.writerRuns[:0], d.Appends)
 	header := append(buffers.prefix[:0], make([]byte, BatchHeaderBytes)...)
-	buffers.prefix = buffers.directory.appendDirectory(header, d, len(buffers.writerRuns), payloadBytes)
+	mayCompress := codec != CodecNone && isCompressible(d.Appends, payloadBytes)
+	// The bound on maxLength leaves room for the hashes.
+	listsKeys := mayCompress && d.FindPartitionCount != nil && eventCount >= minKeyHashEvents && maxLength <= MaxBatchBytes/2
+	buffers.prefix = buffers.directory.appendDirectory(header, d, len(buffers.writerRuns), payloadBytes, listsKeys)
 	directoryLength := len(buffers.prefix) - BatchHeaderBytes
 	buffers.prefix = appendControlRecords(buffers.prefix, d.ControlRecords)
 	buffers.parts = append(buffers.parts[:0], buffers.prefix)
-	if codec != CodecNone && isCompressible(d.Appends, payloadBytes) && buffers.compressPayloads(codec, d.Appends, payloadBytes) {
+	if mayCompress && buffers.compressPayloads(codec, d.Appends, payloadBytes) {
 		buffers.parts = append(buffers.parts, buffers.block)
 	} else {
 		codec, buffers.parts = CodecNone, append(buffers.parts, buffers.writerRuns)

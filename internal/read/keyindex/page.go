@@ -35,12 +35,12 @@ var errDamaged = errors.New("damaged key index file")
 type keyHash uint64
 
 const (
-	hashBits = 46
+	hashBits = event.KeyHashBits
 	// tableOffsetBits lets a table keep an entry in 64 bits.
 	tableOffsetBits = 64 - hashBits
 )
 
-func hashKey(key []byte) keyHash { return keyHash(xxh3.Hash(key) >> (64 - hashBits)) }
+func hashKey(key []byte) keyHash { return keyHash(event.HashKey(key)) }
 
 // entry states that the key of the event at offset has hash.
 type entry struct {

@@ -48,13 +48,10 @@ func (t *table) unpackEntry(packed packedEntry) entry {
 func (t *table) addBatch(batch event.Batch) error {
 	// No search reads beyond len(t.entries), so decoding needs no lock.
 	entries := t.entries
-	for view, err := range t.decoder.IterateViews(batch, t.indexedEnd, t.getEnd()) {
-		if err != nil {
-			return err
-		}
-		if len(view.Key) > 0 {
-			entries = append(entries, packedEntry(hashKey(view.Key))<<tableOffsetBits|packedEntry(view.Offset-t.first))
-		}
+	if err := t.decoder.VisitKeyHashes(batch, t.indexedEnd, t.getEnd(), func(offset event.Offset, hash uint64) {
+		entries = append(entries, packedEntry(hash)<<tableOffsetBits|packedEntry(offset-t.first))
+	}); err != nil {
+		return err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
