@@ -11,7 +11,12 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 	s.expireAttempts(now)
 	s.routeReleasedAttempts()
 	defer s.evictHeldAttempts(now)
-	if s.admission != AdmissionOpen || s.IsWaitingForIndex() || !s.window.admitsBatch(&s.ready, &s.limits) {
+	s.nextBatchAt = clock.Never
+	if s.admission != AdmissionOpen || s.IsWaitingForIndex() {
+		return nil
+	}
+	if admissionTime := s.window.getAdmissionTime(now, &s.ready, &s.limits, s.commitDuration); now < admissionTime {
+		s.nextBatchAt = admissionTime
 		return nil
 	}
 	states, batchBytes := s.orderReadyAttempts()

@@ -33,7 +33,7 @@ func (s *Sequencer) reserveConfirmationTime(current *attempt) {
 }
 
 // GetNextExpiry returns when to call NextBatch even without new inputs, or clock.Never.
-func (s *Sequencer) GetNextExpiry() clock.Instant { return s.nextExpiry }
+func (s *Sequencer) GetNextExpiry() clock.Instant { return min(s.nextExpiry, s.nextBatchAt) }
 
 // expireAttempts scans all pending attempts. In a healthy cluster that happens once for each
 // timeout period, which costs less than a priority queue operation for each append.

@@ -9,9 +9,9 @@ type Limits struct {
 	MaxHeldBytes int
 	// BatchBytes bounds a batch of several appends. It is at most event.MaxAppendBytes.
 	BatchBytes int
-	// PipelineDepth is the number of uncommitted batches to aim for under steady load.
+	// PipelineDepth is the number of uncommitted batches to aim for under steady load, unless commits are slow.
 	PipelineDepth int
-	// MaxInflightBatches and MaxInflightBytes bound the uncommitted batches.
+	// MaxInflightBatches and MaxInflightBytes bound the uncommitted batches. Distant voters raise the latter, up to maxWindowGrowth times.
 	MaxInflightBatches int
 	MaxInflightBytes   int
 	// MaxInflightLookups bounds the lookups that the driver has taken, and neither deferred nor completed.
@@ -35,7 +35,7 @@ func GetDefaultLimits() Limits {
 		MaxHeldBytes:       32 << 20,
 		BatchBytes:         512 << 10,
 		PipelineDepth:      4,
-		MaxInflightBatches: 64,
+		MaxInflightBatches: 128,
 		MaxInflightBytes:   16 << 20,
 		MaxInflightLookups: 1024,
 		CachedIDs:          32 << 10,

@@ -121,6 +121,34 @@ func TestIdleLogAddsNoBatchingDelay(t *testing.T) {
 	}
 }
 
+func TestDistantVotersCostOneRoundTrip(t *testing.T) {
+	for _, pipelineDepth := range []int{1, 4} {
+		for _, commitLatency := range []time.Duration{20 * time.Millisecond, 70 * time.Millisecond, 150 * time.Millisecond} {
+			limits := GetDefaultLimits()
+			limits.PipelineDepth = pipelineDepth
+			result := simulateLoad(loadScenario{limits: limits, appendsPerSecond: 10_000, duration: 3 * time.Second, timeout: testTimeout, commitLatency: commitLatency})
+			if wait := result.latencies[len(result.latencies)*95/100] - commitLatency; wait > max(3*time.Millisecond, commitLatency/20) {
+				t.Errorf("with a depth of %d and commits of %v, 5%% of the appends wait over %v for a batch", pipelineDepth, commitLatency, wait)
+			}
+		}
+	}
+}
+
+func TestWindowGrowsWithTheDistanceOfTheVoters(t *testing.T) {
+	const commitLatency, commitCount = 40 * time.Millisecond, 50
+	limits := GetDefaultLimits()
+	limits.MaxInflightBytes, limits.BatchBytes = 16<<10, 2<<10
+	request := event.Append{RequestID: "10000", EventCount: 1}
+	windowCount := limits.MaxInflightBytes / request.Size()
+	result := simulateLoad(loadScenario{
+		limits: limits, appendsPerSecond: 5 * float64(windowCount) / commitLatency.Seconds(), duration: commitCount * commitLatency,
+		timeout: time.Minute, commitLatency: commitLatency,
+	})
+	if growth := float64(len(result.latencies)) / float64(commitCount*windowCount); growth < maxWindowGrowth-1 || growth > maxWindowGrowth+0.5 {
+		t.Errorf("each round trip commits %.2f times MaxInflightBytes, expected %d", growth, maxWindowGrowth)
+	}
+}
+
 // BenchmarkWindowPolicy reports the virtual time that appends wait for a batch at peak load.
 func BenchmarkWindowPolicy(b *testing.B) {
 	const commitLatency, unlimitedDepth = 4 * time.Millisecond, 1 << 20

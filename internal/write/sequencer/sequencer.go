@@ -66,6 +66,8 @@ type Sequencer struct {
 	heldBytes, heldCount int
 	// nextExpiry is not later than any pending attempt's expiry.
 	nextExpiry clock.Instant
+	// nextBatchAt is when the ready appends get a batch without another input, or clock.Never.
+	nextBatchAt clock.Instant
 	// commitDuration is the time from the building of the last committed batch of appends to its commit.
 	commitDuration time.Duration
 
@@ -85,6 +87,7 @@ func New(limits Limits, logPosition event.LogPosition) *Sequencer {
 		commitIndex: logPosition.Index,
 		ids:         idTable{states: newIDMap(), committed: newCommittedIDs(), firstOffset: logPosition.EndOffset},
 		nextExpiry:  clock.Never,
+		nextBatchAt: clock.Never,
 	}
 }
 
@@ -208,7 +211,7 @@ func (s *Sequencer) Commit(now clock.Instant, logPosition event.LogPosition) {
 		if age := s.window.getOldestAge(now); age > 0 {
 			s.commitDuration = age
 		}
-		states := s.window.removeOldest()
+		states := s.window.removeOldest(now)
 		s.replies = slices.Grow(s.replies, len(states))
 		for _, state := range states {
 			s.ids.prefetchBuckets(state.hash)
@@ -236,7 +239,7 @@ func (s *Sequencer) StepDown(rejectedCount int) {
 			state.status = statusAbsent
 		}
 	}
-	s.hasSteppedDown, s.nextExpiry = true, clock.Never
+	s.hasSteppedDown, s.nextExpiry, s.nextBatchAt = true, clock.Never, clock.Never
 	for _, current := range s.pending.selectAttempts(func(*attempt) bool { return true }) {
 		if current.state.status == statusOrdered || current.isSettledDuplicate() {
 			s.addError(current.Request, errLeadershipLost)

@@ -14,6 +14,20 @@ const (
 	evictionShareDivisor = 4
 )
 
+// The window of uncommitted batches.
+const (
+	// A partial batch is due minBatchInterval after the previous one, or later if a commit would then span more than timedBatchesPerCommit.
+	minBatchInterval      = 2 * time.Millisecond
+	timedBatchesPerCommit = 24
+	// Such batches take 1/timedSlotDivisor of Limits.MaxInflightBatches, so that a stall leaves slots for large ones.
+	timedSlotDivisor = 4
+	// The window holds windowGain bandwidth-delay products, and 1 to maxWindowGrowth times Limits.MaxInflightBytes.
+	windowGain      = 2
+	maxWindowGrowth = 4
+	// commitRatePeriod is the least time over which the bandwidth is measured.
+	commitRatePeriod = 100 * time.Millisecond
+)
+
 // Hash tables.
 const (
 	// bucketsPerCommittedID lets most searches for a new request ID end without reading an entry.

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -10,6 +11,14 @@ import (
 type window struct {
 	batches                []inflightBatch
 	appendCount, byteCount int
+	// lastBuiltAt is that of the newest batch with appends.
+	lastBuiltAt clock.Instant
+	// periodBytes were committed since periodStart, and commitRate is the bytes a second of the period before.
+	periodStart clock.Instant
+	periodBytes int
+	commitRate  float64
+	// minCommitDuration is that of the term, or 0 before its first commit.
+	minCommitDuration time.Duration
 }
 
 type inflightBatch struct {
@@ -23,13 +32,23 @@ func (w *window) add(states []*idState, byteCount int, builtAt clock.Instant) {
 	w.batches = append(w.batches, inflightBatch{states: states, byteCount: byteCount, builtAt: builtAt})
 	w.appendCount += len(states)
 	w.byteCount += byteCount
+	if builtAt != clock.Never {
+		w.lastBuiltAt = builtAt
+	}
 }
 
-func (w *window) removeOldest() []*idState {
+func (w *window) removeOldest(now clock.Instant) []*idState {
+	if age := w.getOldestAge(now); age > 0 {
+		w.minCommitDuration = min(cmp.Or(w.minCommitDuration, age), age)
+	}
 	oldest := w.batches[0]
 	w.batches[0], w.batches = inflightBatch{}, w.batches[1:]
 	w.appendCount -= len(oldest.states)
 	w.byteCount -= oldest.byteCount
+	if elapsed := now.Sub(w.periodStart); elapsed >= commitRatePeriod {
+		w.periodStart, w.periodBytes, w.commitRate = now, 0, float64(w.periodBytes)/elapsed.Seconds()
+	}
+	w.periodBytes += oldest.byteCount
 	return oldest.states
 }
 
@@ -42,15 +61,28 @@ func (w *window) getOldestAge(now clock.Instant) time.Duration {
 
 func (w *window) getNewest(count int) []inflightBatch { return w.batches[len(w.batches)-count:] }
 
-// admitsBatch reports whether a batch should be built from ready now.
+// getByteLimit follows the bandwidth-delay product, because a fixed limit would cap the throughput between distant voters.
+// A queue does not raise it, so appends wait where they can still be refused, and a transfer of the leadership has little to drain.
+func (w *window) getByteLimit(limits *Limits) int {
+	productBytes := int(w.commitRate * w.minCommitDuration.Seconds())
+	return min(max(limits.MaxInflightBytes, windowGain*productBytes), maxWindowGrowth*limits.MaxInflightBytes)
+}
+
+// getAdmissionTime returns when a batch should be built from ready, or clock.Never if that needs an arrival or a commit.
 //
 // A partial batch must have 1/PipelineDepth as many appends as are in flight. With only a count
 // limit, a fast driver spends every free slot on one or two appends, and later appends wait for
-// a whole commit. This rule spaces batches evenly over the commit latency without a timer: an
-// idle log sends at once, and each arrival or commit brings a waiting batch closer.
-func (w *window) admitsBatch(ready *attemptList, limits *Limits) bool {
-	if ready.count == 0 || len(w.batches) >= limits.MaxInflightBatches || w.byteCount >= limits.MaxInflightBytes {
-		return false
+// a whole commit. This rule spaces batches evenly over the commit latency: an idle log sends at once,
+// and each arrival or commit brings a waiting batch closer. A long commit has more batches than that,
+// at fixed intervals, so that distant voters cost an append one round trip and no wait that grows with it.
+func (w *window) getAdmissionTime(now clock.Instant, ready *attemptList, limits *Limits, commitDuration time.Duration) clock.Instant {
+	switch {
+	case ready.count == 0 || len(w.batches) >= limits.MaxInflightBatches || w.byteCount >= w.getByteLimit(limits):
+		return clock.Never
+	case ready.count*limits.PipelineDepth >= w.appendCount || ready.byteCount >= limits.BatchBytes:
+		return now
+	case len(w.batches) >= limits.MaxInflightBatches/timedSlotDivisor:
+		return clock.Never
 	}
-	return ready.count*limits.PipelineDepth >= w.appendCount || ready.byteCount >= limits.BatchBytes
+	return w.lastBuiltAt.Add(max(minBatchInterval, commitDuration/timedBatchesPerCommit))
 }
