@@ -44,7 +44,7 @@ func TestDashboardShowsAFailoverAndWorksWithoutAQuorum(t *testing.T) {
 	page.waitForText("#summary", newLeader+" leads term")
 	page.waitForText("#elections", "suspected "+oldLeader, "phi", "kernel", newLeader+" won")
 	page.waitForText("#health tbody tr", oldLeader+"\tvoter\tdead")
-	page.waitForText("#replicas", oldLeader+"\tunreachable", "follower-1\tserving\t1\t0")
+	page.waitForText("#replicas", oldLeader+"\tunreachable", "follower-1\tserving\t0\t1\t0")
 	requireNoError(t, cluster.Kill("follower-2"))
 	page.waitForText("#health", "follower-2\tfollower\tdead")
 	page.waitForText("#replicas", "follower-2\tunreachable")
