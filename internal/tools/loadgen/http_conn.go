@@ -1,17 +1,17 @@
 package loadgen
 
 import (
-	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -58,8 +58,10 @@ func (c *httpConn) queueAppend(id clientproto.CorrelationID, requestID string, e
 	c.inFlightID = id
 	body := events[0].Data
 	c.request = appendQuery(append(c.request[:0], "POST /v1/events"...), &events[0])
-	c.request = fmt.Appendf(c.request, " HTTP/1.1\r\nHost: %s\r\n%sIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
-		c.host, c.authorizationHeader, requestID, len(body), body)
+	for _, text := range [...]string{" HTTP/1.1\r\nHost: ", c.host, "\r\n", c.authorizationHeader, "Idempotency-Key: ", requestID, "\r\nContent-Length: "} {
+		c.request = append(c.request, text...)
+	}
+	c.request = append(append(strconv.AppendInt(c.request, int64(len(body)), 10), "\r\n\r\n"...), body...)
 }
 
 // appendQuery escapes nothing, because neither a topic nor a generated key has a reserved character.
@@ -92,34 +94,35 @@ func (c *httpConn) writeRequest(request []byte) {
 
 func (c *httpConn) getSocket() *polledSocket { return &c.stream.socket }
 
-func (c *httpConn) receiveReply(buffers *connBuffers) (appendReply, error) {
+func (c *httpConn) receiveReply() (appendReply, error) {
 	for len(c.received) < maxHTTPResponseBytes {
 		c.received = slices.Grow(c.received, minHTTPReadBytes)
 		count, err := c.plaintext.Read(c.received[len(c.received):cap(c.received)])
 		if count == 0 {
 			return appendReply{}, err
 		}
-		if c.received = c.received[:len(c.received)+count]; !bytes.Contains(c.received, []byte("\r\n\r\n")) {
-			continue
-		}
-		buffers.response.Reset(bytes.NewReader(c.received))
-		if reply, err := c.parseResponse(&buffers.response); !errors.Is(err, io.ErrUnexpectedEOF) {
-			c.received = c.received[:0]
+		c.received = c.received[:len(c.received)+count]
+		if reply, err := parseResponse(c.received); !errors.Is(err, io.ErrUnexpectedEOF) {
+			reply.id, c.received = c.inFlightID, c.received[:0]
 			return reply, err
 		}
 	}
 	return appendReply{}, fmt.Errorf("the response exceeds %d bytes", maxHTTPResponseBytes)
 }
 
-func (c *httpConn) parseResponse(reader *bufio.Reader) (appendReply, error) {
-	reply := appendReply{id: c.inFlightID}
-	response, err := http.ReadResponse(reader, nil)
-	if err != nil {
-		return reply, err
+// parseResponse returns io.ErrUnexpectedEOF for an incomplete response. It reads only what members send, and so is several times cheaper than net/http.
+func parseResponse(received []byte) (reply appendReply, err error) {
+	header, encoded, hasHeader := bytes.Cut(received, []byte("\r\n\r\n"))
+	if !hasHeader {
+		return reply, io.ErrUnexpectedEOF
 	}
-	encoded, err := io.ReadAll(response.Body)
-	if err != nil {
-		return reply, err
+	_, lengthField, _ := bytes.Cut(header, []byte("\r\nContent-Length: "))
+	lengthField, _, _ = bytes.Cut(lengthField, []byte("\r\n"))
+	switch length, err := strconv.Atoi(string(lengthField)); {
+	case err != nil || len(encoded) > length:
+		return reply, fmt.Errorf("the response %.200q has no Content-Length, or a longer body", header)
+	case len(encoded) < length:
+		return reply, io.ErrUnexpectedEOF
 	}
 	var body struct {
 		Offset    event.Offset `json:"offset"`
@@ -128,9 +131,9 @@ func (c *httpConn) parseResponse(reader *bufio.Reader) (appendReply, error) {
 		Detail    string       `json:"detail"`
 	}
 	if err := json.Unmarshal(encoded, &body); err != nil {
-		return reply, fmt.Errorf("response with status %d: %w", response.StatusCode, err)
+		return reply, fmt.Errorf("the body of the response %.200q: %s", header, err.Error())
 	}
-	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusCreated {
+	if bytes.HasPrefix(header, []byte("HTTP/1.1 200 ")) || bytes.HasPrefix(header, []byte("HTTP/1.1 201 ")) {
 		reply.receipt = event.Receipt{Offset: body.Offset, Count: 1, Duplicate: body.Duplicate}
 	} else {
 		reply.err = &problem.Error{Code: body.Code, Detail: body.Detail}

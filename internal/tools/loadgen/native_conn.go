@@ -1,7 +1,6 @@
 package loadgen
 
 import (
-	"bufio"
 	"context"
 	"time"
 
@@ -18,7 +17,7 @@ type appendConn interface {
 	queueAppend(id clientproto.CorrelationID, requestID string, events []event.Event, buffers *connBuffers)
 	flush()
 	// receiveReply returns syscall.EAGAIN until another reply is complete.
-	receiveReply(buffers *connBuffers) (appendReply, error)
+	receiveReply() (appendReply, error)
 	getSocket() *polledSocket
 }
 
@@ -31,7 +30,6 @@ type connBuffers struct {
 	stepTime clock.Instant
 	// attemptNumber belongs to the attempt that is being queued.
 	attemptNumber uint32
-	response      bufio.Reader
 }
 
 type appendReply struct {
@@ -84,7 +82,7 @@ func (c *nativeConn) queueAppend(id clientproto.CorrelationID, requestID string,
 func (c *nativeConn) flush()                   { c.conn.Flush() }
 func (c *nativeConn) getSocket() *polledSocket { return &c.socket }
 
-func (c *nativeConn) receiveReply(*connBuffers) (appendReply, error) {
+func (c *nativeConn) receiveReply() (appendReply, error) {
 	frame, err := c.conn.Receive()
 	if err != nil {
 		return appendReply{}, err

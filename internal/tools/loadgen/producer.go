@@ -102,8 +102,8 @@ func (p *producer) reconnect(cause error) {
 func (p *producer) receiveReplies(buffers *connBuffers) {
 	p.conn.getSocket().isReadable = true
 	buffers.replies = buffers.replies[:0]
-	reply, err := p.conn.receiveReply(buffers)
-	for ; err == nil; reply, err = p.conn.receiveReply(buffers) {
+	reply, err := p.conn.receiveReply()
+	for ; err == nil; reply, err = p.conn.receiveReply() {
 		buffers.replies = append(buffers.replies, reply)
 	}
 	now := clock.Now()
