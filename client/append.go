@@ -38,14 +38,14 @@ func (c *Client) AppendAfterAny(ctx context.Context, requestID, after string, ev
 		defer waiter.timer.Stop()
 	}
 	update := func(now time.Time) { c.sender.updateCallLocked(call, now) }
-	c.sender.post(&c.sender.inbox.calls, update)
+	c.sender.post(update)
 	select {
 	case <-waiter.finished:
 		return call.pending.getOutcome()
 	case <-ctx.Done():
 	case <-expired:
 	}
-	c.sender.post(&c.sender.inbox.calls, update)
+	c.sender.post(update)
 	<-waiter.finished
 	return call.pending.getOutcome()
 }

@@ -49,9 +49,6 @@ func (s *sender) runAndUnlock(current *session, change func(now time.Time)) {
 	used.flushCalls()
 }
 
-// resume sends what has become due by a timer or by the reply to a ping.
-func (s *sender) resume() { s.run(func(time.Time) {}) }
-
 // updateCallLocked follows the start of call and the end of its context, in either order.
 func (s *sender) updateCallLocked(call *appendCall, now time.Time) {
 	if call.pending.stream == nil {
@@ -102,7 +99,7 @@ func (s *sender) setTimerLocked(stream *appendStream, wakeTime, now time.Time) {
 		return
 	}
 	stream.timer = time.AfterFunc(wakeTime.Sub(now), func() {
-		s.post(&s.inbox.calls, func(now time.Time) {
+		s.post(func(now time.Time) {
 			stream.timerTime = time.Time{}
 			s.updateStreamLocked(stream, now)
 		})
@@ -177,8 +174,8 @@ func (s *sender) sendDueLocked(current *session, now time.Time) (used *session) 
 				return nil
 			}
 		}
+		current.sender.Store(s)
 		if current.countUnconfirmedBytes() >= s.window.byteCount {
-			current.blockedSender.Store(s)
 			break
 		}
 		stream := s.selectStreamLocked(now)
@@ -231,10 +228,13 @@ func (s *sender) queueCopyLocked(pending *pendingAppend, number int, now time.Ti
 	err := current.queueCall(&request, func(reply clientproto.Reply, err error) {
 		s.client.sessions.reportAppendResult(current, sentAt, err)
 		receipt := reply.Receipt
-		s.post(&s.inbox.results, func(now time.Time) {
+		s.inbox.results.push(func(now time.Time) {
 			s.observeResultLocked(pending, err, now)
 			s.recordResultLocked(pending, number, receipt, err, true, now)
 		})
+		if err != nil {
+			s.processInbox() // A receipt comes from the session's goroutine, which calls resumeSender.
+		}
 	})
 	s.client.sessions.reportError(current, err)
 	return err
@@ -276,7 +276,7 @@ func (s *sender) releaseRetriesLocked(now time.Time) {
 			break
 		} else {
 			s.nextRetryTime = now.Add(retryInterval)
-			time.AfterFunc(retryInterval, s.resume)
+			time.AfterFunc(retryInterval, s.processInbox)
 		}
 		stream.needsBudget = false
 		if s.updateStreamLocked(stream, now); stream.list == nil {

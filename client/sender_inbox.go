@@ -22,12 +22,21 @@ type operation struct {
 // operationStack is a lock-free stack with one consumer at a time.
 type operationStack struct{ top atomic.Pointer[operation] }
 
-// post is run through stack, which is in the inbox. It may return before change has run.
-func (s *sender) post(stack *operationStack, change func(now time.Time)) {
-	posted := &operation{change: change, next: stack.top.Load()}
-	for !stack.top.CompareAndSwap(posted.next, posted) {
-		posted.next = stack.top.Load()
+func (s *operationStack) push(change func(now time.Time)) {
+	pushed := &operation{change: change, next: s.top.Load()}
+	for !s.top.CompareAndSwap(pushed.next, pushed) {
+		pushed.next = s.top.Load()
 	}
+}
+
+// post is run for the operation of a call. It may return before change has run.
+func (s *sender) post(change func(now time.Time)) {
+	s.inbox.calls.push(change)
+	s.processInbox()
+}
+
+// processInbox also sends what is due. It leaves both to the consumer, if there is one.
+func (s *sender) processInbox() {
 	if !s.inbox.hasConsumer.Swap(true) && s.consumeInbox() {
 		go func() {
 			for s.consumeInbox() {

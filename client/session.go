@@ -56,8 +56,8 @@ type session struct {
 	stall            stallDetector
 	// sentPosition sums the sizes of the requests, and confirmedPosition those through the last answered one. Stores need the mutex.
 	sentPosition, confirmedPosition atomic.Int64
-	// blockedSender, unless nil, has found its window full.
-	blockedSender atomic.Pointer[sender]
+	// sender is nil until the session has been selected for an append.
+	sender atomic.Pointer[sender]
 
 	mutex         sync.Mutex
 	lastID        clientproto.CorrelationID
@@ -146,10 +146,10 @@ func (s *session) confirmPositionLocked(position int64) {
 	s.confirmedPosition.Store(max(s.confirmedPosition.Load(), position))
 }
 
-// resumeSender is the replyHandler of pings.
-func (s *session) resumeSender(clientproto.Reply, error) {
-	if blocked := s.blockedSender.Swap(nil); blocked != nil {
-		blocked.resume()
+// resumeSender follows the replies of each read. The sender applies their results together, and they may have made room in its window.
+func (s *session) resumeSender() {
+	if sender := s.sender.Load(); sender != nil {
+		sender.processInbox()
 	}
 }
 
@@ -236,7 +236,11 @@ func (s *session) fetchDocument(ctx context.Context, kind transport.Kind, docume
 }
 
 func (s *session) receiveReplies() error {
+	defer s.resumeSender()
 	for {
+		if !s.conn.HasBufferedFrame() {
+			s.resumeSender()
+		}
 		frame, err := s.conn.Receive()
 		if err != nil {
 			return err
@@ -253,19 +257,22 @@ func (s *session) receiveReplies() error {
 		if err != nil {
 			return err
 		}
-		s.watchdog.isInHandler.Store(true)
-		handler(reply, reply.Err())
-		s.watchdog.isInHandler.Store(false)
+		if handler != nil {
+			s.watchdog.isInHandler.Store(true)
+			handler(reply, reply.Err())
+			s.watchdog.isInHandler.Store(false)
+		}
 	}
 }
 
+// takeHandler returns nil for the reply to a ping.
 func (s *session) takeHandler(reply *clientproto.Reply) (replyHandler, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if reply.ID == s.watchdog.pingID {
 		s.watchdog.isReportedSlow = errors.Is(reply.Err(), ErrLagging)
 		s.confirmPositionLocked(s.watchdog.pingPosition)
-		return s.resumeSender, s.finishPingLocked()
+		return nil, s.finishPingLocked()
 	}
 	call, exists := s.calls[reply.ID]
 	if !exists || !reply.Answers(call.kind) {
