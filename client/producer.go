@@ -69,11 +69,14 @@ func (p *Producer) Append(ctx context.Context, requestID string, callback func(R
 	if err := p.capacity.Acquire(ctx, pending.cost); err != nil {
 		return newAppendError(requestID, false, err)
 	}
-	p.sender.run(func(now time.Time) { err = p.addAppendLocked(pending, now) })
+	p.sender.mutex.Lock()
+	err = p.addAppendLocked(pending, time.Now())
+	p.sender.mutex.Unlock()
 	if err != nil {
 		p.capacity.Release(pending.cost)
 		return newAppendError(requestID, false, err)
 	}
+	p.sender.startConsumer()
 	return nil
 }
 

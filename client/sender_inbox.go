@@ -38,10 +38,19 @@ func (s *sender) post(change func(now time.Time)) {
 // processInbox also sends what is due. It leaves both to the consumer, if there is one.
 func (s *sender) processInbox() {
 	if !s.inbox.hasConsumer.Swap(true) && s.consumeInbox() {
-		go func() {
-			for s.consumeInbox() {
-			}
-		}()
+		go s.consumeUntilEmpty()
+	}
+}
+
+// startConsumer is processInbox on another goroutine. The appends that a Producer adds meanwhile share a write.
+func (s *sender) startConsumer() {
+	if !s.inbox.hasConsumer.Swap(true) {
+		go s.consumeUntilEmpty()
+	}
+}
+
+func (s *sender) consumeUntilEmpty() {
+	for s.consumeInbox() {
 	}
 }
 
