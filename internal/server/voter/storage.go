@@ -51,9 +51,13 @@ func (s *storage) run(ctx context.Context) {
 func (s *storage) applyWrites(ctx context.Context) error {
 	c := s.consensus
 	var group []raft.DiskWrite
-	for notify.Wait(ctx, c.writesQueued) {
-		if group = c.takeWrites(group[:0]); len(group) == 0 {
+	for limitBytes := minGroupLimitBytes; notify.Wait(ctx, c.writesQueued); {
+		var hasBacklog bool
+		if group, hasBacklog = c.takeWrites(group[:0], limitBytes); len(group) == 0 {
 			continue
+		}
+		if limitBytes = min(2*limitBytes, maxGroupLimitBytes); !hasBacklog {
+			limitBytes = minGroupLimitBytes
 		}
 		startTime := time.Now()
 		err := s.store.Apply(group)
@@ -72,18 +76,18 @@ func (s *storage) applyWrites(ctx context.Context) error {
 	return nil
 }
 
-// takeWrites moves the oldest queued writes to group, until they reach maxGroupBytes.
-func (c *consensus) takeWrites(group []raft.DiskWrite) []raft.DiskWrite {
+// takeWrites moves the oldest queued writes to group, until they reach limitBytes.
+func (c *consensus) takeWrites(group []raft.DiskWrite, limitBytes int) (taken []raft.DiskWrite, hasBacklog bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for byteCount := 0; len(group) < len(c.writes) && byteCount < maxGroupBytes; {
+	for byteCount := 0; len(group) < len(c.writes) && byteCount < limitBytes; {
 		next := c.writes[len(group)]
 		group, byteCount = append(group, next), byteCount+feedplan.CountBytes(next.Batches)
 	}
 	if c.writes = slices.Delete(c.writes, 0, len(group)); len(c.writes) > 0 {
 		c.writesQueued.Notify()
 	}
-	return group
+	return group, len(c.writes) > 0
 }
 
 func (s *storage) reportHealth(ctx context.Context) error {

@@ -43,9 +43,11 @@ const (
 	healthInterval = 50 * time.Millisecond
 	// fullDiskRetryDelay bounds how long freed space stays unused.
 	fullDiskRetryDelay = 100 * time.Millisecond
-	// maxGroupBytes splits the backlog after a stall. As one write, it would delay its first
+	// minGroupLimitBytes splits the backlog after a stall. As one write, it would delay its first
 	// acknowledgement, and every other user of the disk, until all of it was durable.
-	maxGroupBytes = 1 << 20
+	minGroupLimitBytes = 1 << 20
+	// The limit doubles while the backlog lasts, because syncs of 8 ms would otherwise cap a voter at 130 MB/s.
+	maxGroupLimitBytes = 4 << 20
 	// repairInterval is how often the log is checked for known damage.
 	repairInterval = 200 * time.Millisecond
 	// scrubStepBytes bounds the disk time of one step of scrubbing.
