@@ -50,7 +50,7 @@ type Client struct {
 	receiptKey    block.ReceiptKey
 	votersChanged notify.Signal
 	confirmations confirmationRounds
-	inbox         appendInbox
+	inbox         inbox
 	// logStart is nil until the log is trimmed.
 	logStart atomic.Pointer[event.LogPosition]
 	// log is nil until SetLog.

@@ -138,13 +138,3 @@ func (c *Client) setLocalServer(server *Server) {
 	defer c.mutex.Unlock()
 	c.localServer = server
 }
-
-// localSender is the block.Sender of the blocks that a voter sends to itself.
-type localSender struct{ client *Client }
-
-func (s localSender) QueueReply(reply *block.Reply) {
-	c := s.client
-	c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveBlockReply(now, c.config.Dialer.Identity.Name, reply) })
-}
-
-func (localSender) FlushReplies() {}

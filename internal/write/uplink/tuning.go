@@ -64,8 +64,9 @@ const (
 	burstInterval = 100 * time.Microsecond
 	// voterClockWindow is how long a voter's fastest statement of its clock counts at least. Clocks drift by milliseconds in that time.
 	voterClockWindow = 10 * time.Second
-	// maxInboxBytes bounds the appends that wait for Client.mutex. Beyond it, their callers wait.
-	maxInboxBytes = 4 << 20
+	// maxInboxBytes bounds the appends that wait for Client.mutex. Beyond it, their callers sleep for fullInboxDelay.
+	maxInboxBytes  = 4 << 20
+	fullInboxDelay = time.Millisecond
 	// maxConcurrentQueries bounds the goroutines that one connection occupies.
 	maxConcurrentQueries = 1024
 	// receiptKeyRetention is the least time for which a key outlasts its connection.

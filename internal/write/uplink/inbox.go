@@ -1,0 +1,118 @@
+package uplink
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/write/block"
+)
+
+// inbox takes the frequent inputs of many goroutines while Client.mutex is locked. Waiting for it would form a convoy: once
+// one goroutine has waited 1 ms, sync.Mutex passes ownership in order, and each input costs a wake-up. See journal/blocks.md.
+type inbox struct {
+	newest atomic.Pointer[inboxInput]
+	// byteCount covers the appends. It may exceed maxInboxBytes by one input for each concurrent caller.
+	byteCount atomic.Int64
+	// hasDrainer is true while a goroutine has yet to lock the mutex and apply the inputs.
+	hasDrainer atomic.Bool
+}
+
+// inboxInput has appends, or else the reply of this voter to its own block.
+type inboxInput struct {
+	// next is the older input in the inbox, and the newer one in the result of takeAll.
+	next      *inboxInput
+	requests  []chain.Request
+	byteCount int64
+	reply     block.Reply
+}
+
+func (b *inbox) takeAll() (oldest *inboxInput) {
+	if b.newest.Load() == nil {
+		return nil
+	}
+	for current := b.newest.Swap(nil); current != nil; {
+		b.byteCount.Add(-current.byteCount)
+		current.next, oldest, current = oldest, current, current.next
+	}
+	return oldest
+}
+
+// AppendInChain implements chain.Appender.
+func (c *Client) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	c.AppendAll([]chain.Request{{Append: request, Position: position, Deadline: deadline, Callback: callback}})
+}
+
+// AppendAll implements chain.BulkAppender. The appends of one goroutine keep their order.
+// While the inbox is full it delays its caller, so that the backlog stays in the clients' sockets.
+func (c *Client) AppendAll(requests []chain.Request) {
+	if c.tryInput(&inboxInput{requests: requests}) {
+		return
+	}
+	for c.inbox.byteCount.Load() >= maxInboxBytes {
+		time.Sleep(fullInboxDelay)
+	}
+	added := &inboxInput{requests: slices.Clone(requests)}
+	for i := range requests {
+		added.byteCount += int64(block.GetCost(&requests[i].Append))
+	}
+	c.queueInput(added)
+}
+
+// localSender is the block.Sender of the blocks that a voter sends to itself.
+type localSender struct{ client *Client }
+
+func (s localSender) QueueReply(reply *block.Reply) {
+	input := inboxInput{reply: *reply}
+	// No link is involved, so a wait for a CPU or for the mutex must not count as its queue.
+	input.reply.Residence = block.MaxTimeout
+	if !s.client.tryInput(&input) {
+		input.reply.Runs, input.reply.Throttles = slices.Clone(reply.Runs), slices.Clone(reply.Throttles)
+		s.client.queueInput(new(input))
+	}
+}
+
+func (localSender) FlushReplies() {}
+
+// tryInput applies input, after those in the inbox, unless that needs a wait.
+func (c *Client) tryInput(input *inboxInput) (isApplied bool) {
+	if c.inbox.hasDrainer.Load() || !c.mutex.TryLock() {
+		return false
+	}
+	now := clock.Now()
+	c.applyInputsLocked(now, c.inbox.takeAll())
+	c.applyInputsLocked(now, input)
+	c.unlockAndPerform(now, c.requestStepLocked(now))
+	return true
+}
+
+func (c *Client) queueInput(added *inboxInput) {
+	c.inbox.byteCount.Add(added.byteCount)
+	for isAdded := false; !isAdded; {
+		added.next = c.inbox.newest.Load()
+		isAdded = c.inbox.newest.CompareAndSwap(added.next, added)
+	}
+	if !c.inbox.hasDrainer.Swap(true) {
+		go c.applyInput(func(now clock.Instant) {
+			c.inbox.hasDrainer.Store(false)
+			c.applyInputsLocked(now, c.inbox.takeAll())
+		})
+	}
+}
+
+func (c *Client) applyInputsLocked(now clock.Instant, oldest *inboxInput) {
+	for input := oldest; input != nil; input = input.next {
+		if len(input.reply.Runs) > 0 {
+			c.forwarder.ReceiveBlockReply(now, c.config.Dialer.Identity.Name, &input.reply)
+		}
+		for i := range input.requests {
+			request := &input.requests[i]
+			entry := block.Entry{Append: request.Append, ChainPosition: request.Position}
+			c.forwarder.SubmitAppend(now, &entry, clock.FromTime(request.Deadline), appendCompletion(request.Callback))
+		}
+	}
+}
