@@ -97,8 +97,9 @@ func (c *Checkpointer) isExtensionDue(current Checkpoint, catalog Catalog) bool 
 	end, interval := catalog.GetLast().End, c.archiver.config.getCheckpointEventCount()
 	// The objects of a trim are deleted only once a checkpoint has its record.
 	trimIndex := c.getTrim().RecordIndex
+	eventCount, byteCount := end.EndOffset-min(current.End.EndOffset, end.EndOffset), max(catalog.TotalBytes-current.logBytes, 0)
 	return c.replacement != nil || current.Index.GetEnd() != current.End || current.End.Index < trimIndex && trimIndex <= end.Index ||
-		uint64(end.EndOffset-min(current.End.EndOffset, end.EndOffset)) >= interval || catalog.TotalBytes >= current.logBytes+maxCheckpointLogBytes
+		max(uint64(eventCount), uint64(byteCount/checkpointBytesPerEvent)) >= interval
 }
 
 // loadState returns the replicated state of current. If that is lost, or could be derived only from trimmed batches, it returns

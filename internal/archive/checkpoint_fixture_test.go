@@ -75,7 +75,7 @@ func (v *replicatedVoter) ReadBatches(_ context.Context, from event.Index, _ int
 }
 
 func (v *replicatedVoter) WriteState(_ context.Context, write service.StateWrite) (event.Index, error) {
-	record := event.ControlRecord{StateWrite: event.StateWrite{Key: write.Key, Value: write.Value, Condition: write.Condition}}
+	record := event.ControlRecord{StateWrite: event.StateWrite(write)}
 	v.commitBatch(func(previous event.LogPosition) event.Batch {
 		record.Ticket = event.IdempotencyToken{Nonce: uint64(previous.Index), BaseIndex: previous.Index}
 		return event.BuildControlBatch(previous, 1, previous.Index, previous.Timestamp, []event.ControlRecord{record})
@@ -174,7 +174,7 @@ func (f *checkpointFixture) waitForCheckpoint() (checkpoint Checkpoint) {
 // lookUpAllIDs fails if a stored request ID from startOffset on looks new, and returns how many lookups gave no answer.
 func (f *checkpointFixture) lookUpAllIDs(startOffset event.Offset) (unansweredCount int) {
 	log := f.voter.getLog()
-	readBatch := func(offset event.Offset) (event.Batch, error) {
+	var readBatch dedup.BatchReader = func(offset event.Offset) (event.Batch, error) {
 		return log[slices.IndexFunc(log, func(batch event.Batch) bool { return batch.EndOffset() > offset })], nil
 	}
 	for _, batch := range log {

@@ -8,10 +8,10 @@ import (
 
 // Checkpoints. See journal/archived-index.md.
 const (
-	// A checkpoint is due once the archive has defaultCheckpointEventCount events or maxCheckpointLogBytes after the last one.
+	// A checkpoint is due once the archive has defaultCheckpointEventCount events after the last one, or checkpointBytesPerEvent for each.
 	// That bounds what a restore replays, to about two seconds. Each checkpoint uploads the whole replicated state.
 	defaultCheckpointEventCount = 1_000_000
-	maxCheckpointLogBytes       = 1 << 30
+	checkpointBytesPerEvent     = 1000
 	// maxExtensionEntries take 32 MiB of memory. With maxExtensionLogBytes they bound the work that a kill repeats.
 	maxExtensionEntries  = 2 << 20
 	maxExtensionLogBytes = 4 << 30

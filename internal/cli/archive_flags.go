@@ -17,7 +17,7 @@ func addArchiveFlags(flags *pflag.FlagSet, options *archive.Options) {
 	flags.Var((*byteSize)(&options.WindowBytes), "local-window", "how much of the newest log a voter keeps although it is archived (default 64GiB)")
 	flags.DurationVar(&options.Interval, "archive-interval", 0, "longest wait of a committed event for its upload (default 1m)")
 	flags.Uint64Var(&options.CheckpointEventCount, "archive-checkpoint-events", 0,
-		"archived events between checkpoints of the request ID index and the replicated state (default 1000000)")
+		"archived events, or kilobytes of them, between checkpoints of the request ID index and the replicated state (default 1000000)")
 	// An age lets a store move older objects to a cheaper tier. It is not the default, because the loss of such an object
 	// then shows only when a reader needs it; set it if the store tiers by access. See journal/archive-costs.md.
 	flags.Var(&options.ScrubAge, "archive-scrub", "background checks of archived objects: all, off, or only up to an age such as 168h")

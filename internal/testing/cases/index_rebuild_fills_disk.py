@@ -3,12 +3,12 @@
 restarts with one changed bit in its request ID index, while the log grows by 28 MB/s. The load ends after 50 s.
 Expected: the voter rebuilds its index, and has the whole log and free space within 70 s after the end of the load.
 The control restarts the voter with an intact index."""
-from harness import IS_CONTROL, Cluster, expect, poll_until, require, run_case, stop_members, stop_processes
+from harness import IS_CONTROL, NO_CHECKPOINT_FLAGS, Cluster, expect, poll_until, require, run_case, stop_members, stop_processes
 from lib_stress import Load, damage_index, fill_log, mount_memory_disk, start_s3_server
 
 
 def check_voter_recovers():
-    cluster = Cluster(voter_flags=[*start_s3_server("200ms"), "--local-window", "128MiB", "--memory-limit", "1GiB"])
+    cluster = Cluster(voter_flags=[*start_s3_server("200ms"), "--local-window", "128MiB", "--memory-limit", "1GiB", *NO_CHECKPOINT_FLAGS])
     for voter in cluster.voters:
         mount_memory_disk(voter.data_directory, "900m")
     gateway = cluster.add_member("gateway")

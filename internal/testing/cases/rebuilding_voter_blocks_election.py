@@ -6,13 +6,13 @@ Expected: a majority with intact logs elects a leader, and appends resume within
 size of the archive. The control leaves the index intact."""
 import time
 
-from harness import IS_CONTROL, Cluster, drop_packets, expect, list_states, list_warnings, require, run_case, stop_members, wait_until
+from harness import IS_CONTROL, NO_CHECKPOINT_FLAGS, Cluster, drop_packets, expect, list_states, list_warnings, require, run_case, stop_members, wait_until
 from lib_stress import Load, damage_index, fill_log, get_setting, mount_memory_disk, start_s3_server
 
 
 def check_appends_resume():
     mount_memory_disk("production")
-    cluster = Cluster(voter_flags=[*start_s3_server(get_setting("READ_LATENCY", "200ms")), "--local-window", "128MiB", "--memory-limit", "1GiB"])
+    cluster = Cluster(voter_flags=[*start_s3_server(get_setting("READ_LATENCY", "200ms")), "--local-window", "128MiB", "--memory-limit", "1GiB", *NO_CHECKPOINT_FLAGS])
     gateway = cluster.add_member("gateway")
     cluster.start_until_ready()
     fill_log(cluster, gateway, 400_000)

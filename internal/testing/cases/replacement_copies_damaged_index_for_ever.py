@@ -10,10 +10,9 @@ import shutil
 import threading
 import time
 
-from harness import IS_CONTROL, Cluster, create_archive_flags, expect, poll_until, run_case, run_required, stop_members, wait_until
+from harness import IS_CONTROL, NO_CHECKPOINT_FLAGS, Cluster, create_archive_flags, expect, poll_until, run_case, run_required, stop_members, wait_until
 
 CHUNK_COUNT, STEADY_RATE, MIN_RUN_BYTES = 5000, 25_000, 50 << 20
-LOCAL_INDEX_FLAGS = ["--archive-checkpoint-events", "1000000000"]  # A default window keeps runs of this size on the disk.
 
 
 class Producer(threading.Thread):
@@ -45,7 +44,7 @@ def limit_inbound_rate(member, rate):
 
 
 def check_voter_recovers():
-    cluster = Cluster(voter_flags=[*create_archive_flags("1s"), "--local-window", "24MiB", "--tail-size", "4MiB", "--memory-limit", "1GiB", *LOCAL_INDEX_FLAGS]).start_until_ready()
+    cluster = Cluster(voter_flags=[*create_archive_flags("1s"), "--local-window", "24MiB", "--tail-size", "4MiB", "--memory-limit", "1GiB", *NO_CHECKPOINT_FLAGS]).start_until_ready()
     producer = Producer(cluster.find_leader())
     producer.start()
     wait_until(lambda: all(map(find_large_run, cluster.voters)), f"a run of {MIN_RUN_BYTES} bytes on each voter", 300)

@@ -96,8 +96,8 @@ func newSmallDiskScenario(name, description string, faultSteps ...step) Scenario
 	return Scenario{
 		Name: name, Description: description, Targets: []Target{noFailedAppend},
 		windowBytes: smallDiskWindowBytes, hasMemoryDisks: true, maxRate: 2000, indexedIDCount: smallDiskIDCount,
-		// Larger caches would supply what the voters have removed.
-		memberFlags: map[service.Role][]string{service.RoleFollower: {"--cache-size", "32MiB"}},
+		// Larger caches would supply what the voters have removed, and a checkpoint in the archive would shrink the index.
+		memberFlags: map[service.Role][]string{service.RoleFollower: {"--cache-size", "32MiB"}, service.RoleVoter: {"--archive-checkpoint-events", "1000000000"}},
 		setupSteps:  []step{expectRemoval(allVoters)},
 		steps: append(faultSteps,
 			appendBulkDuring(composeSteps(expectCatchUp, expectStatus(isHealthy, selectVoters("BC")))),

@@ -77,7 +77,7 @@ func requireRestoredIDs(t *testing.T, config Config, log []event.Batch, startOff
 	for _, batch := range image.Tail {
 		segmenttest.RequireNoError(t, index.Insert(batch))
 	}
-	readBatch := func(offset event.Offset) (event.Batch, error) {
+	var readBatch dedup.BatchReader = func(offset event.Offset) (event.Batch, error) {
 		return log[slices.IndexFunc(log, func(batch event.Batch) bool { return batch.EndOffset() > offset })], nil
 	}
 	for _, batch := range log {
