@@ -1,0 +1,72 @@
+# The request ID index in the archive, and checkpoints
+
+## Problem
+
+The index took 20.5 bytes of every voter's disk for each append, for ever: 18 TB after ten years and 900 billion IDs. A replaced voter copied all of it before it voted, and
+a restore read every archived event to rebuild it. The targets were 4 bytes an ID, one disk read for a new ID, and the archive for at most one new ID in a million.
+
+## Who builds the archived runs
+
+| Option | Verdict |
+|---|---|
+| Upload a voter's own runs | Each voter has its own hash key, and an entry has no ID to hash again. Only that voter could ever extend them. |
+| Every voter merges its own summary of 60-bit hashes | It has one read at any size. But 60-bit hashes fit 4 bytes only from a billion IDs on, a match does not say which run to read, and at 900 billion each 300 million new IDs rewrite 2.5 TB (derived). |
+| **One voter derives runs from the archived log, and all download the summaries** | Chosen. Migration is the ordinary path from batch 1, and the same replay gives the replicated state at the same position. It reads the log once more. |
+
+Nothing is overwritten, every object is read back, and a conditional write of one key admits one writer, so a kill leaves only unused objects. The hash key is in the checkpoint's object
+and not in the replicated state, because clients receive control batches.
+
+## The summary
+
+Only the 400-million row and the sizes are measured; the rest of this section is derived.
+
+| Option | Bits an ID | Problem |
+|---|---|---|
+| Elias-Fano fingerprints alone | 22 | Every random ID reads the disk, where the local filters had avoided 99.7% of the reads up to 440 million IDs |
+| The same, with a filter derived in memory | 22 | A restart decodes up to 8 GB before it is ready |
+| The same, with three stored filter layers | 32.6 | Too large, and each run passes 1.3% |
+| **Five stored layers, and 13-bit fingerprints** | 30.9 | Chosen |
+
+The filter and the fingerprints use independent bits, so their false positives multiply: 8 in 10,000 times 1 in 8,000. After a match of the fingerprint, a lookup reads the layers that memory lacks. That is the
+only case with a second read in a run. A page picks its own remainder width, so none overflows; a fixed width needed 6% of slack. The existing code loads, balances and evicts these filters.
+
+`BenchmarkArchivedIndex` with 400 million IDs, 1 GiB and 30 million lookups had 3.856 bytes an ID, 0.0034 reads an ID, and 8 matches (0.27 in a million). Its run with 4 billion exceeded our limit of 70 s.
+`docs/archived-index.md` has the projection. **One read is missed at ten years:** 1.9 with 1 GiB, 1.08 with 16 GiB and 0.87 with 64 GiB. Ten years take 3.5 TB on each voter.
+
+## Peak load: a miss
+
+`scripts/bench-history DIR N 30 600 --rate 70000 --duration 12s --keys 1000000 --topics parcel-scans,payments`, alternating, on a 32-core virtual machine.
+Its disk held 2.83 billion IDs and not 4. The summaries were evicted before each run. "Wait" is how long the machine's CPUs waited for their host.
+
+| Pair | Empty log: p99, wait | 2.83 billion: p99, wait | Disk reads |
+|---|---|---|---|
+| 1 | 114 ms, 143 s | Overloaded: 39,000/s, 88,660 failed; 111 s | 314,000 |
+| 2 | 37 ms, 61 s | Overloaded: 41,000/s, 108,555 failed; 140 s | 312,000 |
+| 3 | 51 ms, 92 s | 113 ms, none failed; 4 s | 343,000 |
+
+The target was 1.25 times. Every log was verified. An append costs 0.41 cold reads, or 28,000 a second, on the virtual disk that all five voters sync to. We infer that this disk is the limit, and did not profile it.
+No Bloom filter does much better with under 3 bits an ID. The remedies are 12 bits of `--index-memory` for each ID, or IDs that grow with time. We measured neither at this size.
+
+## Restore, fork and replacement
+
+Archives from `go run ./internal/testing/history`, in a local directory, with three voters on six cores. Seconds, three runs each.
+
+| History | `restore` | Without the checkpoint, one run | `cluster fork` | A wiped voter votes | It is ready |
+|---|---|---|---|---|---|
+| 2 million events | 0.11, 0.14, 0.13 | 2.0 | 0.35, 0.37, 0.35 | 0.42, 0.28, 0.22 | 0.42, 0.28, 0.23 |
+| 20 million events | 0.64, 0.45, 0.59 | 18.3 | 0.45, 0.39, 0.40 | 0.39, 0.25, 0.16 | 0.95, 0.82, 0.78 |
+| 30 million IDs | 0.71, 0.59, 0.59 | | 0.47, 0.42, 0.52 | 0.32, 0.19, 0.23 | 1.04, 1.12, 1.13 |
+| 300 million IDs | 6.31, 5.27, 6.06 | | 0.49, 0.47, 0.53 | 0.25, 0.31, 0.28 | 3.66, 3.66, 3.64 |
+
+The local window was nearly empty. A restore of 2.83 billion IDs took 62 s. It still grows by 20 ns an ID, because it copies the summaries: **5 hours for ten years, extrapolated,** against 20 days before. Without them
+the new cluster would start sooner, and then need the archive for every append. It also lists the archive, and reads the objects after the checkpoint.
+
+## Hazards that we found
+
+- A checkpoint must drop only the IDs that its own state has trimmed. With the writer's later trim, a restore that ends before the trim's record would store those IDs twice.
+- Local runs stay until their events have left the window, although a checkpoint covers them sooner. Otherwise the retries after a depot's outage would each read the archive.
+- A restore with a `--source` still reads the archive from that source's start, because the source may be the last copy of a damaged object.
+- The archived-index tests passed, and the existing outage cases, run with a checkpoint for each 20 events, then showed that idle ordered producers stopped during an outage: their `after` had been checked by the 64-bit hash.
+  A summary's match now counts only beside the sender's statement that the append was acknowledged. A Kafka producer on a new connection states no such thing, and still waits.
+- A scan of an archive that began after a trim looked for batch 1. The generated history found that.
+- A timer in memory for replaced objects would never expire under weekly restarts, so a directory's name has its time.
