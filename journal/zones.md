@@ -37,3 +37,16 @@ Delay is therefore no evidence in favour of a less preferred voter. Pauses and l
 failed with the leader, and may have the shorter log. The transfer follows after 5 s.
 
 ## Measurements
+
+All runs are with TLS and default Go clients, on the write path before blocks. No run that finished had a failed append, a needless election or a false death.
+
+| Scenario and size | Worst wait before the fault, ms | Result |
+|---|---|---|
+| `zone-vanishes`, 60 gateways at 5,000/s on 6 CPUs, three runs | 102 in the median, 134 at worst | +328 ms in the median and +475 at worst; +180 and +233 where the gateway survives. 270 dials for 213 moves. The p99 after 5 s was 32 ms, and 105 at worst. |
+| `zone-vanishes` at peak load on 32 cores, three runs | 351; 24,235; 264 | +10,940; not measurable; +2,567 ms. 11,000 to 18,600 dials for 3,200 moves. |
+| `rolling-restart-all`, 60 gateways at 5,000/s on 6 CPUs, one run | 65 | Worst wait 544 ms, and every client ended on its gateway. 1,662 dials for 1,422 moves. With returns during the drain it was 598 ms and 2,912 dials. |
+| `rolling-restart-all` at peak load on 32 cores, three runs | Unknown | None finished within 130 s. Two stopped at the first 158 members, whose readiness the scenario then polled one at a time. |
+| The same with 100 gateways at 10,000/s on 6 CPUs, one run | Unknown | It did not finish within 100 s. |
+
+The targets at peak load are therefore not met. That machine was nearly saturated before the fault: its p99 was 145 ms or more, and in the second run its host withheld 205 CPU seconds.
+The dials suggest that late pings made the surviving gateways' clients compare servers, which adds handshakes. That was not profiled, and no run compares these with v0.3.0 on one machine.
