@@ -75,7 +75,7 @@ func (v *replicatedVoter) ReadBatches(_ context.Context, from event.Index, _ int
 }
 
 func (v *replicatedVoter) WriteState(_ context.Context, write service.StateWrite) (event.Index, error) {
-	record := event.ControlRecord{StateWrite: event.StateWrite(write)}
+	record := event.ControlRecord{StateWrite: write}
 	v.commitBatch(func(previous event.LogPosition) event.Batch {
 		record.Ticket = event.IdempotencyToken{Nonce: uint64(previous.Index), BaseIndex: previous.Index}
 		return event.BuildControlBatch(previous, 1, previous.Index, previous.Timestamp, []event.ControlRecord{record})
