@@ -165,10 +165,15 @@ func (c *connection) writeResponse(ctx context.Context, received *request, respo
 		}
 		defer c.fetcher.pages.RecordProgress(len(frame))
 	} else {
-		if err := c.memory.reserve(cap(frame)); err != nil {
+		byteCount := cap(frame)
+		if received.key == kmsg.Produce {
+			// The records are stored, so the response takes over their reservation. Other requests may have taken all free memory.
+			byteCount = max(byteCount-received.reservedBytes, 0)
+		}
+		if err := c.memory.reserve(byteCount); err != nil {
 			return err
 		}
-		defer c.memory.release(cap(frame))
+		defer c.memory.release(byteCount)
 	}
 	return c.sendFrame(ctx, received, frame)
 }
