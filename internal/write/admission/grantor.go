@@ -183,18 +183,11 @@ func (g *Grantor) adjustBaseCommitDuration(serviceRate int64, isCongested bool) 
 func (g *Grantor) GetCredit(now clock.Instant) block.Credit {
 	credit := block.Credit{ByteCount: int(cmp.Or(g.limitBytes.Load(), maxCreditBytes)), Latency: time.Duration(g.latency.Load())}
 	if g.backlogBytes.Load() > 0 {
-		credit.Latency, credit.IsCongested = max(credit.Latency, g.GetSilence(now)), g.isCongested.Load()
+		silence := now.Sub(clock.Instant(max(g.storedAt.Load(), g.busySince.Load())))
+		credit.Latency, credit.IsCongested = max(credit.Latency, silence), g.isCongested.Load()
 	}
 	return credit
 }
-
-// GetSilence returns for how long a backlog has had no append stored.
-func (g *Grantor) GetSilence(now clock.Instant) time.Duration {
-	return now.Sub(clock.Instant(max(g.storedAt.Load(), g.busySince.Load())))
-}
-
-// GetBacklogBytes returns the cost of the appends that are neither answered nor deferred.
-func (g *Grantor) GetBacklogBytes() int { return int(g.backlogBytes.Load()) }
 
 // HasBacklog reports whether enough appends are unanswered to delay the members' other messages.
 func (g *Grantor) HasBacklog() bool { return g.backlogBytes.Load() >= 8*minBacklogBytes }

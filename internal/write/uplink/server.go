@@ -55,8 +55,6 @@ type ServerConfig struct {
 	Logger *slog.Logger
 	// HasFewThreads treats members on this host like remote ones, so that they merge their packets too.
 	HasFewThreads bool
-	// MaxPendingBytes is as in sequencer.Limits. With 0, blocks are read however many appends are unanswered.
-	MaxPendingBytes int
 }
 
 // Server is a voter's side of every member's uplink.
@@ -65,7 +63,6 @@ type Server struct {
 	leadershipChanged notify.Signal
 	receiptKeys       receiptKeyTable
 	blocks            sequencer.BlockReader
-	gate              readGate
 	// These count what has arrived from other hosts since the last interval of load.
 	remoteReadCount, remoteFrameCount atomic.Int64
 	loadSurged                        notify.Signal
@@ -97,7 +94,6 @@ func NewServer(config ServerConfig) *Server {
 		probedGateways: map[*transport.Conn]*slowgateway.Gateway{},
 	}
 	s.blocks.FindAuthenticator = s.receiptKeys.findAuthenticator
-	s.gate.grantor, s.gate.maxBacklogBytes = &s.blocks.Grantor, config.MaxPendingBytes/gateBacklogDivisor
 	config.Client.setLocalServer(s)
 	return s
 }
@@ -120,7 +116,6 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 		}
 		frameRequestCount := 1
 		if frame.Kind == kindBlock {
-			s.gate.waitUntilOpen()
 			frameRequestCount, err = s.handleBlock(conn, frame.Payload)
 		} else {
 			err = s.handleFrame(conn, frame, &queries)

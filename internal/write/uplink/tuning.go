@@ -72,12 +72,3 @@ const (
 	// receiptKeyRetention is the least time for which a key outlasts its connection.
 	receiptKeyRetention = 24 * time.Hour
 )
-
-// The leader's readGate.
-const (
-	// It closes at 1/gateBacklogDivisor of the leader's queue. The rest takes the blocks that are being decoded, and its higher charge for an append.
-	gateBacklogDivisor = 2
-	// maxGateDelay bounds the wait of one block, and so of the frames behind it.
-	maxGateDelay     = 100 * time.Millisecond
-	gatePollInterval = time.Millisecond
-)
