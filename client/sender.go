@@ -42,9 +42,8 @@ func (s *sender) run(change func(now time.Time)) {
 
 // runAndUnlock sends on current, or on the pool's session if that is nil.
 func (s *sender) runAndUnlock(current *session, change func(now time.Time)) {
-	now := time.Now()
-	change(now)
-	used := s.sendDueLocked(current, now)
+	change(time.Now())
+	used := s.sendDueLocked(current, time.Now())
 	s.mutex.Unlock()
 	used.flushCalls()
 }

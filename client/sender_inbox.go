@@ -56,10 +56,12 @@ func (s *sender) consumeUntilEmpty() {
 
 // consumeInbox reports whether its caller is still the consumer.
 func (s *sender) consumeInbox() (isConsumer bool) {
-	s.run(func(now time.Time) {
+	s.run(func(time.Time) {
 		inbox := &s.inbox
-		applyOperations(inbox.results.top.Swap(nil), now)
-		applyOperations(inbox.calls.popNewest(maxOperationCount), now)
+		results, calls := inbox.results.top.Swap(nil), inbox.calls.popNewest(maxOperationCount)
+		now := time.Now() // An earlier reading could precede the deadline whose timer posted an operation, and nothing else ends that call.
+		applyOperations(results, now)
+		applyOperations(calls, now)
 		inbox.hasConsumer.Store(false)
 		isConsumer = (inbox.results.top.Load() != nil || inbox.calls.top.Load() != nil) && !inbox.hasConsumer.Swap(true)
 	})
