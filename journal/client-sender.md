@@ -36,4 +36,21 @@ Each row is one or two runs on six CPUs, of which the host withheld up to 65%, s
 | That, and an unsent call leaves without waiting for the sender | **Nothing drained.** We expected less work for the sender to help. But blocked callers had been the only brake on the retries, and the sender now waited behind them for a CPU. |
 | A lock-free stack, 64 of the newest at a time, each group followed by a send (kept) | Drained, with 60% of the CPU time withheld. |
 
+Replies first took the mutex one by one, and lost it to that loop. They now have their own stack, which goes first. On an undisturbed host the backlog of 100,000 then drained within 5 s (one run).
 A process whose own retries saturate its CPUs still drains slowly, since no reply is read within a deadline. The late receipts helped a little there, and are gone.
+
+## CPU time
+
+The goal was half the time for each `Append` with thousands of clients. **It was missed: that time did not change.** With 9,000 clients at 70,000 appends a second on 32 cores, the generator's process used 5.9, 6.2 and 6.2 cores before, and 6.1, 6.3 and 6.3 after.
+The guess was that a context, its timer and the allocations mattered. All of the client's own code is 14% of the profile. The kernel's send is 21%, its reads 5%, TLS 8%, and the scheduler, which wakes the receiving goroutine and then the caller, 24%.
+A caller that reads its own reply would save one of those wake-ups, about 12%. A poller that all clients of a process share would save more, but only in a load generator, since a depot has one client. Neither was built.
+
+With a server in the same process that answers at once, alternating on four CPUs. The CPU time includes that server's, whose [front end](append-front-ends.md) also changed.
+
+| `go test -bench NAME -benchtime 600000x -cpu 4 ./client` | Before | After |
+|---|---|---|
+| `ConcurrentAppends`, 2,000 goroutines: CPU µs for each | 20.2, 20.3, 21.0 | 14.2, 14.2, 14.1 |
+| `Producer`: elapsed µs for each | 4.1, 3.2, 3.1 | **4.4, 4.3, 4.7** |
+
+One `Producer` so reaches about 225,000 appends a second instead of 290,000, because it now encodes under the mutex that replies need. Encoding on the caller's goroutine was slower still, at 5.2 to 6.0 µs.
+The sender also has about 1,000 lines instead of 880: the window and the inbox took more than the two compensations had.
