@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math/bits"
 	"sync/atomic"
 )
@@ -14,8 +15,8 @@ type usageHistogram [32]struct {
 const fixedPointScale = 1 << 20
 
 func (h *usageHistogram) addDeparture(departure *Departure) {
-	// A member of wire version 3 states nothing.
-	clientBytes := min(max(departure.ClientBytes, 1), maxCreditBytes)
+	// A relay states nothing for the appends that it resends.
+	clientBytes := min(max(cmp.Or(departure.ClientBytes, departure.ByteCount), 1), maxCreditBytes)
 	bucket := &h[bits.Len(uint(clientBytes))]
 	bucket.byteCount.Add(int64(departure.ByteCount))
 	bucket.clientShare.Add(int64(1 + departure.ByteCount*fixedPointScale/clientBytes))

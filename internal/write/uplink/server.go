@@ -14,7 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/detect/slowgateway"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/state/logstate"
@@ -106,6 +105,7 @@ func (s *Server) ObserveCommitDuration(duration time.Duration) {
 // ServeConn is the transport.Handler of transport.ChannelUplink.
 func (s *Server) ServeConn(conn *transport.Conn) {
 	var queries errgroup.Group
+	var usedCredit version3Credit
 	queries.SetLimit(maxConcurrentQueries)
 	s.addConnection(conn)
 	s.sendAnnouncement(conn)
@@ -117,6 +117,8 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 		frameRequestCount := 1
 		if frame.Kind == kindBlock {
 			frameRequestCount, err = s.handleBlock(conn, frame.Payload)
+		} else if isVersion3Append(conn, frame) {
+			err = s.handleVersion3Append(conn, frame.Payload, &usedCredit)
 		} else {
 			err = s.handleFrame(conn, frame, &queries)
 		}
@@ -181,11 +183,6 @@ func (s *Server) SubmitLocalBlock(received *block.Block, sender block.Sender) {
 }
 
 func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *errgroup.Group) error {
-	if conn.Version() < wire.Version4 {
-		if isAppend, err := s.handleVersion3Append(conn, payload); isAppend {
-			return err
-		}
-	}
 	request, err := decodeRequest(payload)
 	if err != nil {
 		return err

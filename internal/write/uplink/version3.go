@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
@@ -66,14 +67,20 @@ func decodeVersion3Reply(frame transport.Frame, reply *block.Reply) (isAppendRep
 	return true, err
 }
 
+// version3Credit is the cost of a connection's appends that are neither answered nor deferred. It stands for the Block.InFlightBytes
+// which that version lacks. Otherwise its members would count as the smallest clients, and the leader would limit only the others.
+type version3Credit struct{ atomic.Int64 }
+
+func isVersion3Append(conn *transport.Conn, frame transport.Frame) bool {
+	return conn.Version() < wire.Version4 && frame.Kind == kindRequest &&
+		decodeRequestHeader(wire.NewDecoder(frame.Payload)).Kind&^version3HasWriter == version3Append
+}
+
 // handleVersion3Append submits a request with an append as a block of its own.
-func (s *Server) handleVersion3Append(conn *transport.Conn, payload []byte) (isAppend bool, err error) {
+func (s *Server) handleVersion3Append(conn *transport.Conn, payload []byte, usedCredit *version3Credit) error {
 	decoder := wire.NewDecoder(payload)
 	header := decodeRequestHeader(decoder)
-	if header.Kind&^version3HasWriter != version3Append {
-		return false, nil
-	}
-	sender, writer := &version3Sender{conn: conn, id: header.ID}, ""
+	sender, writer := &version3Sender{conn: conn, id: header.ID, usedCredit: usedCredit}, ""
 	if header.Kind&version3HasWriter != 0 {
 		if writer = decoder.ReadAliasedString(); len(writer) > event.MaxWriterBytes {
 			decoder.Failf("the writer has %d bytes, expected at most %d", len(writer), event.MaxWriterBytes)
@@ -84,33 +91,43 @@ func (s *Server) handleVersion3Append(conn *transport.Conn, payload []byte) (isA
 	}
 	request, err := event.DecodeAppend(decoder)
 	if err != nil {
-		return true, err
+		return err
 	}
 	request.Writer, request.Timeout = writer, header.Timeout
 	entry := block.Entry{Append: request, ChainPosition: chain.DecodePosition(decoder)}
 	if err := decoder.Finish(); err != nil {
-		return true, err
+		return err
 	}
 	sender.request.EventCount = request.EventCount
 	if sender.originKey != nil {
 		sender.request = request
 		chain.DetachIfDependent(&sender.request, entry.ChainPosition)
 	}
-	s.SubmitLocalBlock(&block.Block{IsIndirect: header.IsIndirect, Entries: []block.Entry{entry}}, sender)
-	return true, nil
+	s.SubmitLocalBlock(&block.Block{IsIndirect: header.IsIndirect, InFlightBytes: sender.chargeCredit(&request), Entries: []block.Entry{entry}}, sender)
+	return nil
 }
 
 // version3Sender is the block.Sender of one request.
 type version3Sender struct {
 	conn *transport.Conn
 	id   forward.TransmissionID
+	// cost is part of usedCredit until the first reply.
+	cost       atomic.Int64
+	usedCredit *version3Credit
 	// originKey is nil unless the append took a relay. Without it, request has only its EventCount.
 	originKey     *storedReceiptKey
 	originAttempt uint64
 	request       event.Append
 }
 
+// chargeCredit returns the connection's used credit with request.
+func (s *version3Sender) chargeCredit(request *event.Append) (inFlightBytes int) {
+	s.cost.Store(int64(block.GetCost(request)))
+	return int(s.usedCredit.Add(s.cost.Load()))
+}
+
 func (s *version3Sender) QueueReply(reply *block.Reply) {
+	s.usedCredit.Add(-s.cost.Swap(0))
 	kind := kindReply
 	if reply.Credit.IsCongested {
 		kind = kindMarkedReply

@@ -50,3 +50,19 @@ func TestRelayOfVersion3GetsTheTagOfThatVersion(t *testing.T) {
 		t.Errorf("the reply is %x, expected %x", encoder.Buffer, expected)
 	}
 }
+
+func TestConnectionOfVersion3UsesCreditUntilEachFirstReply(t *testing.T) {
+	var usedCredit version3Credit
+	request, first, second := makeAppend("x", 10), &version3Sender{usedCredit: &usedCredit}, &version3Sender{usedCredit: &usedCredit}
+	cost := block.GetCost(&request)
+	first.chargeCredit(&request)
+	if stated := second.chargeCredit(&request); stated != 2*cost {
+		t.Errorf("the second append states %d bytes in flight, expected %d", stated, 2*cost)
+	}
+	for range 2 {
+		first.QueueReply(&block.Reply{Runs: []block.Run{{Count: 1, Outcome: block.Deferred}}})
+	}
+	if usedCredit.Load() != int64(cost) {
+		t.Errorf("%d bytes are in flight after two replies to the first append, expected %d", usedCredit.Load(), cost)
+	}
+}
