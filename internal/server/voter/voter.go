@@ -221,7 +221,7 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 	c.uplinkServer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{consensus: c}, GetLeadership: c.getLeadership,
 		GetLeaderSilence: c.getLeaderSilence, GetZone: host.Membership.GetZone, Client: host.Uplink, Logger: config.Logger,
-		HasFewThreads: hasFewThreads, GetIncarnationNonce: func() uint64 { return c.mesh.nonce },
+		HasFewThreads: hasFewThreads, GetIncarnationNonce: func() uint64 { return c.mesh.nonce }, MaxPendingBytes: int(config.Memory.PendingBytes),
 	})
 	host.Membership.Subscribe(c.observeMember)
 	// An inert process must be out of gossip before that starts.

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 // Appends that took the residence R would have taken the target T with T/R times the bytes in flight. Each block states the bytes
 // that its client had in flight then, so the credit follows from the stored appends alone, however long they have waited.
 type Grantor struct {
+	// MaxPendingBytes, unless 0, is the size of the leader's queue. It must not change after the first call.
+	MaxPendingBytes int
+
 	backlogBytes atomic.Int64
 	// limitBytes is 0 for maxCreditBytes.
 	limitBytes  atomic.Int64
@@ -119,12 +123,25 @@ func (g *Grantor) getTargetResidence(now clock.Instant) time.Duration {
 	return max(2*time.Duration(commit), g.getExcusedResidence(now)) + targetDelay
 }
 
+// getMaxBacklogBytes keeps a fast leader's queue from filling within the target residence. A refusal costs the leader most of
+// an append's work, and frees the sender's credit at once, so refusals would take its CPUs. See journal/tenfold-load.md.
+func (g *Grantor) getMaxBacklogBytes(now clock.Instant) float64 {
+	switch {
+	case g.MaxPendingBytes == 0:
+		return math.Inf(1)
+	case g.getExcusedResidence(now) > 0:
+		return excusedQueueShare * float64(g.MaxPendingBytes)
+	}
+	return targetQueueShare * float64(g.MaxPendingBytes)
+}
+
 // finishInterval takes the interval's lowest residence. As in CoDel, only a standing queue starts a limit.
 func (g *Grantor) finishInterval(now clock.Instant, residence time.Duration, backlogBytes float64) {
 	target := g.getTargetResidence(now)
 	g.peakBacklogBytes = max(backlogBytes, g.peakBacklogBytes*peakDecay, 1)
 	// The first appends of a burst are timely, however long it is. They must not raise the credit again.
 	factor := min(float64(target)/float64(max(residence, 1)), max(g.recentThroughput*target.Seconds()/g.peakBacklogBytes, 1))
+	factor = min(factor, g.getMaxBacklogBytes(now)/g.peakBacklogBytes)
 	factor = min(max(factor, minBacklogBytes/g.peakBacklogBytes), maxCreditGrowth)
 	if factor < 1 || factor < heldFactor && now < g.limitedUntil {
 		g.limitedUntil = now.Add(creditHoldDuration + target/2)

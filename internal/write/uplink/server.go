@@ -54,6 +54,8 @@ type ServerConfig struct {
 	Logger *slog.Logger
 	// HasFewThreads treats members on this host like remote ones, so that they merge their packets too.
 	HasFewThreads bool
+	// MaxPendingBytes is that of admission.Grantor.
+	MaxPendingBytes int
 }
 
 // Server is a voter's side of every member's uplink.
@@ -93,6 +95,7 @@ func NewServer(config ServerConfig) *Server {
 		probedGateways: map[*transport.Conn]*slowgateway.Gateway{},
 	}
 	s.blocks.FindAuthenticator = s.receiptKeys.findAuthenticator
+	s.blocks.Grantor.MaxPendingBytes = config.MaxPendingBytes
 	config.Client.setLocalServer(s)
 	return s
 }
