@@ -189,7 +189,8 @@ func (g *Grantor) adjustBaseCommitDuration(serviceRate int64, isCongested bool) 
 	case !isCongested:
 		g.bestServiceRate = serviceRate
 	default:
-		g.bestServiceRate += max(serviceRate-g.bestServiceRate, 0) / 4
+		// The batches that were replicated during a pause commit at once, and show a rate that the path never had.
+		g.bestServiceRate += min(max(serviceRate-g.bestServiceRate, 0), cmp.Or(g.bestServiceRate/2, serviceRate)) / 4
 		if commit > base*3/2 && base > int64(maxTrustedCommitDuration) {
 			g.baseCommitDuration.Store(base * 3 / 4)
 		}
