@@ -52,6 +52,13 @@ type Block struct {
 // GetCost returns what an append counts toward MaxBytes and Credit.ByteCount.
 func GetCost(request *event.Append) int { return request.Size() + appendOverheadBytes }
 
+func (b *Block) getSize() (byteCount int) {
+	for i := range b.Entries {
+		byteCount += b.Entries[i].Append.Size()
+	}
+	return byteCount
+}
+
 // GetDeadline returns the end of entry's timeout, on the clock of a receiver that read the block at arrivedAt.
 // The transit counts, unless no client would send the append again.
 func (b *Block) GetDeadline(entry *Entry, arrivedAt clock.Instant) clock.Instant {
@@ -66,5 +73,5 @@ func (b *Block) GetTransitTime(arrivedAt clock.Instant) time.Duration {
 	if b.SendTime <= 0 {
 		return 0
 	}
-	return max(arrivedAt.Sub(b.SendTime), 0)
+	return max(arrivedAt.Sub(b.SendTime), time.Microsecond)
 }

@@ -43,6 +43,9 @@ type Encoder struct {
 // Encode writes block. With mayCompress it compresses a block of enough events, which costs the sender
 // about 3 µs an event, and saves the leader most of that and three quarters of its incoming bytes.
 func (e *Encoder) Encode(encoder *wire.Encoder, block *Block, mayCompress bool) {
+	if !mayCompress {
+		encoder.Buffer = slices.Grow(encoder.Buffer, block.getSize())
+	}
 	encoder.PutUint64(uint64(block.FirstID))
 	encoder.PutUint64(uint64(block.SendTime))
 	encoder.PutBool(block.IsIndirect)

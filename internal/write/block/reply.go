@@ -57,10 +57,11 @@ type Throttle struct {
 // Reply answers transmissions of any of a connection's blocks. One without runs only states the credit.
 type Reply struct {
 	Runs []Run
-	// Residence is the time since the leader read the first append of Runs. The rest of that append's latency is transit.
-	Residence time.Duration
-	Credit    Credit
-	Throttles []Throttle
+	// Residence is the time since the leader read the first append of Runs.
+	// Transit is that append's Block.GetTransitTime, which omits the time that this reply waits in its receiver.
+	Residence, Transit time.Duration
+	Credit             Credit
+	Throttles          []Throttle
 }
 
 // hasTag is a flag on an encoded Outcome.
@@ -68,12 +69,13 @@ const hasTag = 1 << 7
 
 // Encode writes:
 //
-//	residence µs uvarint | credit bytes uvarint | latency µs uvarint | congested bool | throttle count uvarint | throttle... | run...
+//	residence µs uvarint | transit µs uvarint | credit bytes uvarint | latency µs uvarint | congested bool | throttle count uvarint | throttle... | run...
 //	throttle  writer bytes | duration µs uvarint
 //	run       outcome u8 | first ID minus the previous run's end ID uvarint, which wraps | count uvarint |
 //	          offset uvarint, or problem and retry delay µs uvarint, or nothing | optional tag 16 bytes
 func (r *Reply) Encode(encoder *wire.Encoder) {
 	encodeDuration(encoder, r.Residence)
+	encodeDuration(encoder, r.Transit)
 	encoder.PutUvarint(uint64(r.Credit.ByteCount))
 	encodeDuration(encoder, r.Credit.Latency)
 	encoder.PutBool(r.Credit.IsCongested)
@@ -124,7 +126,7 @@ func (r *Run) encode(encoder *wire.Encoder, previousEndID ID) {
 // Decode replaces the reply, and reuses its slices. Nothing aliases encoded.
 func (r *Reply) Decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
-	r.Residence = decodeDuration(decoder)
+	r.Residence, r.Transit = decodeDuration(decoder), decodeDuration(decoder)
 	r.Credit = Credit{ByteCount: int(min(decoder.ReadUvarint(), maxCreditBytes)), Latency: decodeDuration(decoder), IsCongested: decoder.ReadBool()}
 	r.Runs, r.Throttles = r.Runs[:0], r.Throttles[:0]
 	for range decoder.ReadCount() {

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -131,7 +132,8 @@ func (f *Forwarder[Token]) applyReply(now clock.Instant, reply *block.Reply, isF
 		}
 		if first := &parts[0].transmissions[0]; i == 0 && !first.isAnswered {
 			latency, isFirstAnswer = now.Sub(parts[0].block.sentAt), !first.isDeferred && (!isFromRelay || first.windowBytes > 0)
-			f.peers.transit = max(latency-reply.Residence, 0)
+			// A member that lacks CPU time reads its replies late. A smaller window would only waste what it has already decoded.
+			f.peers.transit = max(min(latency-reply.Residence, cmp.Or(reply.Transit, latency)), time.Microsecond)
 		}
 		if last := parts[len(parts)-1]; last.transmissions[0].windowBytes > 0 {
 			flight = last.block.flight

@@ -83,7 +83,7 @@ func (f *Forwarder[Token]) passOnTaggedRun(now clock.Instant, run *block.Run, pa
 // addPeerRun counts a wait in this member as residence, so that the peer measures only the links.
 func (f *Forwarder[Token]) addPeerRun(now clock.Instant, first *attempt[Token], run block.Run) {
 	replies := &f.effects.PeerReplies
-	replies.runs = append(replies.runs, peerRun{first.peer, run, max(now.Sub(first.submittedAt)-f.peers.transit, 0)})
+	replies.runs = append(replies.runs, peerRun{first.peer, run, max(now.Sub(first.submittedAt)-f.peers.transit, 0), f.peers.transit})
 }
 
 func convertOutcome(id block.ID, outcome *Outcome) block.Run {
@@ -103,16 +103,16 @@ type PeerReplies struct {
 }
 
 type peerRun struct {
-	sender    block.Sender
-	run       block.Run
-	residence time.Duration
+	sender             block.Sender
+	run                block.Run
+	residence, transit time.Duration
 }
 
 // Deliver queues one reply for consecutive runs of a sender, and flushes the senders after the last.
 func (p *PeerReplies) Deliver() {
 	for runs := p.runs; len(runs) > 0; {
 		sender := runs[0].sender
-		p.reply.Runs, p.reply.Residence = p.reply.Runs[:0], runs[0].residence
+		p.reply.Runs, p.reply.Residence, p.reply.Transit = p.reply.Runs[:0], runs[0].residence, runs[0].transit
 		for ; len(runs) > 0 && runs[0].sender == sender && len(p.reply.Runs) < block.MaxRunCount; runs = runs[1:] {
 			p.reply.Runs = append(p.reply.Runs, runs[0].run)
 		}

@@ -56,7 +56,7 @@ func (s *section) FlushReplies() { s.sender.FlushReplies() }
 
 func (s *section) ReceiveReplies(now clock.Instant, replies Replies, buffers *DeliveryBuffers) {
 	reply := &buffers.reply
-	reply.Runs, reply.Residence = reply.Runs[:0], now.Sub(s.arrivedAt)
+	reply.Runs, reply.Residence, reply.Transit = reply.Runs[:0], now.Sub(s.arrivedAt), s.arrival.Transit
 	cost, hasStored := 0, false
 	for len(replies) > 0 {
 		run := startRun(&replies[0])

@@ -63,7 +63,7 @@ func (c *Client) addressBlocksLocked(now clock.Instant, work *deferredWork) {
 	for i := range work.effects.Blocks {
 		send, conn := &work.effects.Blocks[i], c.relay.conn
 		if c.localServer != nil && send.Voter == c.config.Dialer.Identity.Name {
-			conn = nil
+			conn, send.Block.SendTime = nil, now
 		} else if peer := c.peers[send.Voter]; peer != nil {
 			conn, send.Block.SendTime = peer.conn, peer.clock.convertTime(now)
 		}
