@@ -52,13 +52,6 @@ type Block struct {
 // GetCost returns what an append counts toward MaxBytes and Credit.ByteCount.
 func GetCost(request *event.Append) int { return request.Size() + appendOverheadBytes }
 
-func (b *Block) getSize() (byteCount int) {
-	for i := range b.Entries {
-		byteCount += b.Entries[i].Append.Size()
-	}
-	return byteCount
-}
-
 // GetDeadline returns the end of entry's timeout, on the clock of a receiver that read the block at arrivedAt.
 // The transit counts, unless no client would send the append again.
 func (b *Block) GetDeadline(entry *Entry, arrivedAt clock.Instant) clock.Instant {
