@@ -244,3 +244,24 @@ func BenchmarkStep(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*appendCount), "ns/append")
 }
+
+func TestWindowFollowsTheStatedTransitOfAcceptedAppends(t *testing.T) {
+	for name, test := range map[string]struct {
+		latency, transit time.Duration
+		run              block.Run
+		isGrowing        bool
+	}{
+		"reply read late": {time.Second, time.Millisecond, block.Run{}, true},
+		"slow link":       {time.Second, time.Second, block.Run{}, false},
+		"quick refusal":   {time.Millisecond, time.Millisecond, block.Run{Outcome: block.Failed, Problem: makeOutcome(problem.Overloaded).Problem}, false},
+	} {
+		h := newConnectedHarness(t)
+		initialBytes := h.queue.Window.GetFreeBytes()
+		h.submitEntry(makeEntry("x", 1, initialBytes), time.Minute)
+		test.run.FirstID, test.run.Count = h.requireSends("a", "x")[0].id, 1
+		h.ReceiveBlockReply(h.now.Add(test.latency), "a", &block.Reply{Runs: []block.Run{test.run}, Transit: test.transit, Credit: h.credit})
+		if freeBytes := h.queue.Window.GetFreeBytes(); (freeBytes > initialBytes) != test.isGrowing {
+			t.Errorf("after a %s, the window went from %d to %d bytes", name, initialBytes, freeBytes)
+		}
+	}
+}

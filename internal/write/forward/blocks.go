@@ -145,7 +145,8 @@ func (f *Forwarder[Token]) applyReply(now clock.Instant, reply *block.Reply, isF
 	}
 	if flight.ByteCount > 0 {
 		f.queue.ObserveReply(now)
-		if latency > 0 {
+		// A quick refusal shows a fast link, but more bytes in flight would only cost the leader more of them.
+		if latency > 0 && (reply.Runs[0].Outcome != block.Failed || f.peers.transit >= lateRefusalTransit) {
 			f.queue.Window.ObserveDelivery(now, flight, f.peers.transit)
 		}
 		// A relay that has just lost its leader has no credit to state.

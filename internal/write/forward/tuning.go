@@ -49,6 +49,8 @@ const (
 	latencySmoothing = 16
 	// fullStepBytes fill the largest packet, so waiting for more appends would save none.
 	fullStepBytes = 96 << 10
+	// A refusal measures the link only if its transit was at least lateRefusalTransit.
+	lateRefusalTransit = 100 * time.Millisecond
 	// A block that is unanswered lostBlockDelay after its last deadline no longer counts as in flight.
 	lostBlockDelay = 5 * time.Second
 )
