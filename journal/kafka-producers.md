@@ -17,6 +17,7 @@ unwrapped sequence. The options were reasoned, and only the last was built.
 | A floor in the replicated state, written every 2^29 records and at each new epoch | Chosen. Most producers never write. A gateway reads it for a connection's first batch, for a retry, and after 2 s without a batch. |
 
 The same entry fences old epochs, so batches that waited in a paused gateway are not stored after the producer has moved on.
+A batch that has passed that check is [fenced by the leader](audit-of-kafka-identity-and-draining.md#wrong-1340-a-batch-of-an-old-epoch-followed-the-new-one).
 A gateway that stays paused for over 2^30 records of one producer needs [two more rules](kafka-paused-gateway-unwraps-too-high.md).
 
 ## What `after` alone does not cover

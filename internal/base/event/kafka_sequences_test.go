@@ -2,9 +2,23 @@ package event
 
 import "testing"
 
+func TestKafkaSequencesOfALaterEpochFenceThoseOfAnEarlierOne(t *testing.T) {
+	earlier, _ := ParseKafkaSequences(KafkaBatchIDPrefix+"7/0/5ca1-3/2147483700", 3)
+	later, isBatch := ParseKafkaSequences(KafkaBatchIDPrefix+"7/32767/5ca1-3/2", 3)
+	if !isBatch || later.ProducerKey != earlier.ProducerKey || later.First < earlier.End || later.End-later.First != 3 {
+		t.Errorf("the epochs give %+v and %+v, expected one key and ascending sequences", earlier, later)
+	}
+	if !earlier.IsFencedBy(later.End) || later.IsFencedBy(earlier.End) || earlier.IsFencedBy(earlier.End+1) {
+		t.Errorf("of %+v and %+v, only the second must fence the first", earlier, later)
+	}
+	if earlier.IsFirstOfEpoch() || !later.IsFirstOfEpoch() {
+		t.Errorf("of %+v and %+v, only the second is the first of its epoch", earlier, later)
+	}
+}
+
 func TestOnlyWholeIdempotentKafkaBatchesHaveSequences(t *testing.T) {
 	keys := map[uint64]bool{}
-	for _, fields := range []string{"7/0/12", "7/1/12", "8/0/12", "7/0/5ca1-3/12", "7/0/5ca1-4/12"} {
+	for _, fields := range []string{"7/0/12", "8/0/12", "7/0/5ca1-3/12", "7/0/5ca1-4/12"} {
 		parsed, isBatch := ParseKafkaSequences(KafkaBatchIDPrefix+fields, 3)
 		if !isBatch || parsed.First != 10 || parsed.End != 13 || keys[parsed.ProducerKey] {
 			t.Errorf("%s gives %+v and %t, expected the sequences 10 to 13 under a new key", fields, parsed, isBatch)

@@ -10,9 +10,10 @@ func TestIndexHasTheHighestSequenceOfAKafkaProducer(t *testing.T) {
 	const prefix = event.KafkaBatchIDPrefix
 	f := newFixture(t, Config{})
 	f.log.appendBatch([]string{prefix + "7/0/9", "other", prefix + "7/0/29", prefix + "8/0/4"})
-	f.log.appendBatch([]string{prefix + "7/0/19"})
+	f.log.appendBatch([]string{prefix + "7/0/19", prefix + "9/1/2", prefix + "9/0/99"})
 	f.indexWholeLog()
-	for producer, expected := range map[string]int64{"7/0": 30, "8/0": 5, "7/1": 0} {
+	laterEpoch, _ := event.ParseKafkaSequences(prefix+"9/1/2", 1)
+	for producer, expected := range map[string]int64{"7/0": 30, "8/0": 5, "6/0": 0, "7/0/5ca1-3": 0, "9/0": laterEpoch.End} {
 		sequences, _ := event.ParseKafkaSequences(prefix+producer+"/0", 1)
 		if end := f.index.GetKafkaSequenceEnd(sequences.ProducerKey); end != expected {
 			t.Errorf("producer %s ends at %d, expected %d", producer, end, expected)

@@ -15,6 +15,8 @@ var plantedBlockBugs = []struct {
 		"sequencer", "TestRunEndsWhereOffsetsOrOutcomesDiffer"},
 	{plantedBug{"run-answers-a-deferred-append", "write/sequencer/section.go", "r.ID == previous.ID+1", "r.ID > previous.ID"},
 		"sequencer", "TestDeferredAppendLeavesItsBlockAndIsStatedOnce"},
+	{plantedBug{"leader-stores-an-earlier-kafka-epoch", "write/sequencer/kafka_overlap.go", "sequences.IsFencedBy(lastEnd)", "false"},
+		"sequencer", "TestKafkaBatchOfAnEarlierEpochIsRefused"},
 	{plantedBug{"batch-keeps-a-frame-with-other-appends", "base/event/payload_frame.go",
 		"unsafe.SliceData(payload) != unsafe.SliceData(remaining)", "unsafe.SliceData(payload) == nil"},
 		"block", "TestBatchKeepsOnlyTheFramesWhoseAppendsAreComplete"},

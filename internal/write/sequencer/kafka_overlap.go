@@ -7,8 +7,10 @@ import (
 
 // A Kafka batch's request ID has only its last sequence, so a batch that reuses the sequences of
 // a stored one with another length is no duplicate. Only the leader sees both in the log's order.
+// The same holds for a batch of an old epoch that a gateway has delayed after its own check of the epoch.
 
 var (
+	errEpochFenced         = problem.Errorf(problem.RequestIDConflict, "this Kafka producer has continued with a later epoch")
 	errOverlapsCommitted   = problem.Errorf(problem.RequestIDConflict, "a stored batch of this Kafka producer has some of this batch's sequences")
 	errOverlapsUncommitted = problem.Errorf(problem.PredecessorMissing, "an uncommitted batch of this Kafka producer has some of this batch's sequences; retry later")
 )
@@ -23,14 +25,23 @@ type orderedSequences struct {
 // The index has all batches of earlier terms by then; see IsWaitingForIndex.
 func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
 	sequences, isBatch := event.ParseKafkaSequences(request.RequestID, request.EventCount)
-	// A later batch without `after` follows one whose records have their own request IDs, and their sequences may be reused.
-	if !isBatch || request.After == "" && sequences.First > 0 {
+	if !isBatch {
 		return nil
 	}
-	switch ordered := s.kafkaSequences.Get(sequences.ProducerKey); {
+	ordered := s.kafkaSequences.Get(sequences.ProducerKey)
+	lastEnd := ordered.end
+	if s.GetIndexedSequenceEnd != nil {
+		lastEnd = max(lastEnd, s.GetIndexedSequenceEnd(sequences.ProducerKey))
+	}
+	switch {
+	case sequences.IsFencedBy(lastEnd):
+		return errEpochFenced
+	case request.After == "" && !sequences.IsFirstOfEpoch():
+		// The batch follows one whose records have their own request IDs, and their sequences may be reused.
+		return nil
 	case sequences.First < ordered.end && ordered.index > s.commitIndex:
 		return errOverlapsUncommitted
-	case sequences.First < ordered.end, s.GetIndexedSequenceEnd != nil && sequences.First < s.GetIndexedSequenceEnd(sequences.ProducerKey):
+	case sequences.First < lastEnd:
 		return errOverlapsCommitted
 	}
 	s.kafkaSequences.Set(sequences.ProducerKey, orderedSequences{end: sequences.End, index: s.lastIndex + 1})

@@ -43,6 +43,32 @@ func TestKafkaBatchThatOverlapsAnotherOfTheTermIsRefused(t *testing.T) {
 	}
 }
 
+func TestKafkaBatchOfAnEarlierEpochIsRefused(t *testing.T) {
+	h := newHarness(t, GetDefaultLimits())
+	h.submitKafkaBatch("7/0/5ca1-3", 0, 10)
+	h.commitAll()
+	laterEpoch := h.submitKafkaBatch("7/2/5ca1-3", 0, 1)
+	h.requireError(problem.RequestIDConflict, h.submitKafkaBatch("7/0/5ca1-3", 10, 11), h.submitKafkaBatch("7/1/5ca1-3", 0, 1))
+	withoutAfter, _ := event.NewReservedAppend(event.KafkaBatchIDPrefix+"7/0/5ca1-3/11", "", event.Event{})
+	unordered := h.submitCall(h.prepareCall(withoutAfter, testTimeout))
+	h.finishLookups()
+	h.requireError(problem.RequestIDConflict, unordered)
+	otherPartition, otherProducer := h.submitKafkaBatch("7/0/5ca1-4", 0, 1), h.submitKafkaBatch("8/0/5ca1-3", 0, 1)
+	h.commitAll()
+	h.requireReceipt(laterEpoch, 11, false)
+	h.requireReceipt(otherPartition, 12, false)
+	h.requireReceipt(otherProducer, 13, false)
+	if retry := h.submitKafkaBatch("7/0/5ca1-3", 0, 10); retry.receipt != (event.Receipt{Offset: 1, Count: 10, Duplicate: true}) {
+		t.Fatalf("the retry of a stored batch got %+v, expected 10 events at offset 1", retry.receipt)
+	}
+
+	h.startTerm(GetDefaultLimits())
+	indexed, _ := event.ParseKafkaSequences(event.KafkaBatchIDPrefix+"7/2/5ca1-3/0", 1)
+	h.GetIndexedSequenceEnd = func(uint64) int64 { return indexed.End }
+	h.indexCommitted()
+	h.requireError(problem.RequestIDConflict, h.submitKafkaBatch("7/0/5ca1-3", 10, 11))
+}
+
 func TestKafkaBatchThatOverlapsAnIndexedOneIsRefused(t *testing.T) {
 	h := newHarness(t, GetDefaultLimits())
 	h.submitKafkaBatch("7/0", 0, 10)

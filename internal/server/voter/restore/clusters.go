@@ -134,10 +134,14 @@ func (s *selection) checkSupersededStopped(ctx context.Context, reader *archive.
 		}
 	}
 	hasAddresses := slices.ContainsFunc(s.sources, func(current *source) bool { return current.survivor != nil && len(current.survivor.Addresses) > 0 })
-	if _, hasManifest := s.manifests[s.clusterID]; config.Store != nil && !hasManifest && !hasAddresses && !config.AttestsStopped {
-		return fmt.Errorf("cluster %s may still be running: it has no intact manifest, as with v0.3.0 and earlier, and no --source has its voters' addresses. "+
+	if _, hasManifest := s.manifests[s.clusterID]; !hasManifest && !hasAddresses && !config.AttestsStopped {
+		cause := "it has no intact manifest, as with v0.3.0 and earlier"
+		if config.Store == nil {
+			cause = "there is no --archive with its manifest"
+		}
+		return fmt.Errorf("cluster %s may still be running: %s, and no --source has its voters' addresses. "+
 			"--supersede would make it refuse appends, at the latest after its upgrade. Pass --rehearsal if this is a drill, "+
-			"or stop its voters and pass --attest-stopped", s.clusterID)
+			"or stop its voters and pass --attest-stopped", s.clusterID, cause)
 	}
 	checks, ctx := errgroup.WithContext(ctx)
 	for address := range addresses {

@@ -140,6 +140,17 @@ func TestSupersedeWithoutManifestOrAddressesNeedsAttestation(t *testing.T) {
 	requireRestoredLog(t, Config{Store: store, Purpose: archive.PurposeRehearsal, AcceptsLoss: true}, log)
 }
 
+func TestSupersedeFromFollowersAloneNeedsAttestation(t *testing.T) {
+	t.Parallel()
+	log := buildLog(10)
+	config := Config{SourceDirectories: []string{writeFollower(t, testClusterID, log)}, Purpose: archive.PurposeSupersede, AcceptsLoss: true}
+	requireFailure(t, config, "may still be running", "no --archive", "--attest-stopped")
+	config.AttestsStopped = true
+	requireRestoredLog(t, config, log)
+	config.AttestsStopped, config.Purpose = false, archive.PurposeRehearsal
+	requireRestoredLog(t, config, log)
+}
+
 func TestFollowersExtendTheArchiveUpToAHole(t *testing.T) {
 	t.Parallel()
 	log, store := buildLog(40), newStore(t)
