@@ -66,5 +66,5 @@ func (b *Block) GetTransitTime(arrivedAt clock.Instant) time.Duration {
 	if b.SendTime <= 0 {
 		return 0
 	}
-	return max(arrivedAt.Sub(b.SendTime), 0)
+	return max(arrivedAt.Sub(b.SendTime), time.Microsecond)
 }
