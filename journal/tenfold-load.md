@@ -13,3 +13,5 @@ The first trial found the twelve load hosts full. A second one therefore has 24,
 
 4. What limits the cluster once the load hosts have idle cores?
 5. Should the leader send two copies from a fixed rate on, instead of waiting for a congestion?
+
+The last trial repeats the measurement on the final code, for two minutes, and beside v0.3.0.
