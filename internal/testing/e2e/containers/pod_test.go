@@ -157,7 +157,7 @@ func (c *podCluster) startPod(p *pod) {
 	requireNoError(c.t, cmp.Or(err, p.command.Start()))
 	defer input.Close()
 	p.address = address
-	link := fmt.Sprint("veth", p.command.Process.Pid)
+	link := fmt.Sprint("veth", c.startCount) // A process ID can recur before the kernel has removed its former link.
 	runProgram(c.t, "", "ip", "link", "add", link, "up", "master", "pods", "type", "veth", "peer", "name", "eth0", "netns", fmt.Sprint(p.command.Process.Pid))
 	c.publishAddresses()
 }
