@@ -68,7 +68,7 @@ var callWaiters = sync.Pool{New: func() any {
 	return waiter
 }}
 
-// FindRequest returns where requestID is stored, or [ErrNotFound] if it has not committed.
+// FindRequest returns where requestID is stored, or [ErrNotFound] if it has not committed or was trimmed.
 // After [ErrOutcomeUnknown], ErrNotFound does not prove that it never will.
 func (c *Client) FindRequest(ctx context.Context, requestID string) (Receipt, error) {
 	if err := event.ValidateRequestID("request ID", requestID); err != nil {

@@ -85,6 +85,7 @@ type Archiver struct {
 
 	uploadFailure, checkFailure, readFailure, scrubFailure, manifestFailure, deletionFailure failureTracker
 	lastConfirmation                                                                         atomic.Pointer[confirmation]
+	historyConflict                                                                          atomic.Pointer[historyConflict]
 	// Repairs have their own throttle, so that one that keeps failing delays no new object.
 	uploadThrottle, repairThrottle uploadThrottle
 	// damagedRead, unless nil, is the latest read that found damage.

@@ -55,6 +55,9 @@ func (c *Checkpointer) deleteReplacedObjects(ctx context.Context, record checkpo
 	if err != nil || survey.FindCluster(clusterID).IsRetired {
 		return err
 	}
+	if err := a.checkOtherHistories(ctx); err != nil {
+		return err
+	}
 	// oldestKey is the checkpoint that was current one grace period ago. If it is damaged, its successors still count.
 	keptDirectories, err := c.listCheckpointDirectories(ctx, oldestKey)
 	if err != nil && !errors.Is(err, ErrDamaged) {

@@ -20,11 +20,21 @@ func (r *Reader) FindCheckpoint(
 	if manifest.Checkpoint.Key != "" {
 		keys = append(keys, manifest.Checkpoint.Key)
 	}
+	return r.findCheckpoint(ctx, keys, func(checkpoint Checkpoint) (bool, error) {
+		if checkpoint.End.EndOffset > maxEndOffset {
+			return false, nil
+		}
+		return r.MayContainLogPosition(ctx, Histories{Catalogs: []Catalog{catalog}}, checkpoint.End)
+	})
+}
+
+// findCheckpoint returns the last intact checkpoint among keys for which isSuitable is true.
+func (r *Reader) findCheckpoint(ctx context.Context, keys []string, isSuitable func(Checkpoint) (bool, error)) (Checkpoint, *logstate.Machine, error) {
 	for _, key := range slices.Backward(keys) {
 		checkpoint, err := retryRead(ctx, func() (Checkpoint, error) { return r.ReadCheckpoint(ctx, key) })
-		isUsable := err == nil && checkpoint.End.EndOffset <= maxEndOffset
+		isUsable := err == nil
 		if isUsable {
-			isUsable, err = r.MayContainLogPosition(ctx, Histories{Catalogs: []Catalog{catalog}}, checkpoint.End)
+			isUsable, err = isSuitable(checkpoint)
 		}
 		if isUsable {
 			var machine *logstate.Machine
@@ -37,6 +47,38 @@ func (r *Reader) FindCheckpoint(
 		}
 	}
 	return Checkpoint{}, nil, nil
+}
+
+// FindOldestCheckpoint returns the first readable checkpoint of listing that ends at or after minEndOffset, or the zero value.
+func (r *Reader) FindOldestCheckpoint(ctx context.Context, listing Listing, minEndOffset event.Offset) Checkpoint {
+	for _, key := range slices.Sorted(slices.Values(listing.checkpointKeys)) {
+		if checkpoint, err := r.ReadCheckpoint(ctx, key); err == nil && checkpoint.End.EndOffset >= minEndOffset {
+			return checkpoint
+		}
+	}
+	return Checkpoint{}
+}
+
+// ReadListedState returns the replicated state of the newest intact checkpoint of listing, or nil.
+func (r *Reader) ReadListedState(ctx context.Context, listing Listing) (*logstate.Machine, error) {
+	_, machine, err := r.findCheckpoint(ctx, slices.Sorted(slices.Values(listing.checkpointKeys)), func(Checkpoint) (bool, error) { return true, nil })
+	return machine, err
+}
+
+// ReadStateBeyondTrim returns the replicated state of the manifest's checkpoint, if that ends at or before commitIndex, and has
+// trimmed the batch after appliedIndex. Otherwise it returns nil. The caller must compare the state's position with its log.
+func (a *Archiver) ReadStateBeyondTrim(ctx context.Context, appliedIndex, commitIndex event.Index) (*logstate.Machine, error) {
+	searchCtx, cancel := context.WithTimeout(ctx, stateSearchTimeout)
+	defer cancel()
+	manifest, err := a.reader.ReadManifest(searchCtx, a.voter.GetClusterID())
+	if err != nil || manifest.Checkpoint.Key == "" || manifest.Checkpoint.EndIndex > commitIndex {
+		return nil, err
+	}
+	checkpoint, err := a.reader.ReadCheckpoint(searchCtx, manifest.Checkpoint.Key)
+	if err != nil || checkpoint.trimmed.Index <= appliedIndex {
+		return nil, err
+	}
+	return a.reader.ReadState(ctx, checkpoint)
 }
 
 // FindPrecedingObject returns the object before the one with batch index, or an earlier one if damage hides it.
@@ -58,7 +100,10 @@ func (r *Reader) ReadFirstLogPosition(ctx context.Context, catalog Catalog) even
 
 // SurveyPrefix describes from listings alone the objects of a log after first, through last. lineage is the log's cluster, and then its
 // ancestors. It counts the objects that none of those has. It also returns the keys that are certain to belong to that log, trimmed ones included.
-func SurveyPrefix(listings map[event.ClusterID]Listing, lineage []event.ClusterID, first, last Reference) (missingCount uint64, keys []string) {
+// Unless isComplete, any other cluster may be an ancestor, and so may have the objects before those of lineage.
+func SurveyPrefix(
+	listings map[event.ClusterID]Listing, lineage []event.ClusterID, isComplete bool, first, last Reference,
+) (missingCount uint64, keys []string) {
 	isListed, maxNumber := map[uint64]bool{}, last.Number
 	for _, clusterID := range lineage {
 		objectCounts, minNumber := map[uint64]int{}, maxNumber+1
@@ -79,6 +124,13 @@ func SurveyPrefix(listings map[event.ClusterID]Listing, lineage []event.ClusterI
 		}
 		// The later objects of an ancestor are another history.
 		maxNumber = max(minNumber, 1) - 1
+	}
+	for _, listing := range listings {
+		for _, object := range listing.objects {
+			if !isComplete && object.Number > first.Number && object.Number <= maxNumber {
+				isListed[object.Number] = true
+			}
+		}
 	}
 	return last.Number - min(first.Number, last.Number) - uint64(len(isListed)), keys
 }

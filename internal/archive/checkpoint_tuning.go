@@ -24,6 +24,8 @@ const (
 	deletionPassCount = 8
 	// minDamageDuration is how long an object of a checkpoint must stay damaged before it is replaced.
 	minDamageDuration = 10 * time.Second
+	// stateSearchTimeout bounds how long an outage of the archive delays a voter's next request for the leader's state.
+	stateSearchTimeout = 2 * time.Second
 )
 
 // checkpointBackoff bounds the unused objects that failed attempts leave.

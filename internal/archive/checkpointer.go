@@ -77,7 +77,9 @@ func (c *Checkpointer) GetWarning() error {
 	if err := cmp.Or(c.downloadFailure.getError(), c.writeFailure.getError()); err != nil {
 		return fmt.Errorf("cannot update the archive's checkpoint, or copy its summaries of request IDs: %w. Meanwhile this voter's request ID index grows", err)
 	}
-	if err := c.deletionFailure.getError(); err != nil {
+	if err := c.deletionFailure.getError(); errors.As(err, new(*historyConflict)) {
+		return fmt.Errorf("the archive keeps its replaced checkpoints: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("cannot delete the archive's replaced checkpoints: %w. Allow s3:DeleteObject below CLUSTER_ID/index/, or the archive keeps them", err)
 	}
 	return nil

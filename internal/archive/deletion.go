@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,6 +69,11 @@ func (d deleter) deleteExpiredObjects(ctx context.Context, expired event.LogPosi
 	}
 	var blockage error
 	deletions, deletedIndex := survey.SelectDeletions(clusterID, writerIDs), expired.Index
+	if slices.ContainsFunc(deletions, d.isUnfinished) {
+		if err := d.checkOtherHistories(ctx); err != nil {
+			return err
+		}
+	}
 	for _, deletion := range deletions {
 		if err := d.deleteLogObjects(ctx, deletion); err != nil {
 			return err
@@ -86,8 +92,12 @@ func (d deleter) deleteExpiredObjects(ctx context.Context, expired event.LogPosi
 	return cmp.Or(err, d.recordDeletion(ctx, catalog, deletedIndex), blockage)
 }
 
+func (d deleter) isUnfinished(deletion trimplan.Deletion) bool {
+	return deletion.Limit > d.finishedLimits[deletion.OwnerID]
+}
+
 func (d deleter) deleteLogObjects(ctx context.Context, deletion trimplan.Deletion) error {
-	if deletion.Limit <= d.finishedLimits[deletion.OwnerID] {
+	if !d.isUnfinished(deletion) {
 		return nil
 	}
 	err := d.deleteKeys(ctx, path.Join(deletion.OwnerID.String(), "objects"), func(key string) bool {

@@ -148,6 +148,45 @@ func TestOnlyRetiredClustersKeepNoObjectAlive(t *testing.T) {
 	}
 }
 
+func TestAnotherHistoryOfTheClusterKeepsItsObjectsUntilItIsReleased(t *testing.T) {
+	for name, test := range map[string]struct {
+		term        event.Term
+		objectCount int
+	}{"shorter copy": {2, 1}, "longer copy": {2, 30}, "unused object": {0, 1}} {
+		_, store, voter, objects := buildRecordedArchive(t, 8)
+		writer := Writer{Reader: NewReader(store, time.Minute), ClusterID: testClusterID}
+		catalog, err := writer.LoadCatalog(t.Context(), objects[4])
+		segmenttest.RequireNoError(t, err)
+		otherLog := voter.log
+		if test.term > 0 {
+			otherLog = segmenttest.ExtendLog(voter.log[:objects[4].End.Index], test.term, test.objectCount+1, 0)
+		}
+		uploadBatch := func() {
+			catalog, err = writer.AddObject(t.Context(), catalog, otherLog[catalog.GetLast().End.Index:][:1])
+			segmenttest.RequireNoError(t, err)
+		}
+		requireBlockage := func() {
+			requireErrorText(t, runDeletionPass(t, store, voter, objects[2].End), "--history "+catalog.GetHistoryName())
+			if count := countStoredObjects(store, objects); count != len(objects) {
+				t.Fatalf("%s: %d objects remain, expected %d", name, count, len(objects))
+			}
+			segmenttest.RequireNoError(t, writer.ReleaseHistory(t.Context(), testClusterID, catalog.GetHistoryName()))
+		}
+		for range test.objectCount {
+			uploadBatch()
+		}
+		if test.term > 0 {
+			requireErrorText(t, writer.ReleaseHistory(t.Context(), testClusterID, "wrong"), catalog.GetHistoryName())
+			requireBlockage()
+			uploadBatch()
+			requireBlockage()
+		}
+		if err := runDeletionPass(t, store, voter, objects[2].End); err != nil || countStoredObjects(store, objects) != 5 {
+			t.Errorf("%s: %d objects remain, and the pass returned %v", name, countStoredObjects(store, objects), err)
+		}
+	}
+}
+
 func TestArchiveCanStartAfterATrim(t *testing.T) {
 	log, store := segmenttest.ExtendLog(nil, 1, 300, 0), &memoryStore{}
 	writer, record := Writer{Reader: NewReader(store, time.Minute), ClusterID: testClusterID}, Record{Catalog: NewEmptyCatalog(log[9].LogPosition())}

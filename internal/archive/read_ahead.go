@@ -168,8 +168,8 @@ func (r *readAhead) fillReplay(current *replay, catalog Catalog, limit event.Ind
 		}
 		if r.mutex.Lock(); err != nil || current.ctx.Err() != nil {
 			return
-		} else if current.lastIndex != after {
-			continue
+		} else if current.lastIndex != after || !r.needsChunkLocked(current, limit) {
+			continue // The reader has passed this chunk, or another replay has taken its memory.
 		}
 		added := &chunk{block: index.selectBlocks(query), done: make(chan struct{})}
 		added.endAddress = index.earlier.TotalBytes + added.getEndPosition()

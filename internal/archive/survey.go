@@ -13,9 +13,13 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
+func getReleaseDirectory(clusterID event.ClusterID) string {
+	return path.Join(clusterID.String(), "releases")
+}
+
 // getReleaseKey names the update time of the manifest that the operator saw, so a release ends when the cluster runs again.
 func getReleaseKey(clusterID event.ClusterID, manifest Manifest) string {
-	return path.Join(clusterID.String(), "releases", manifest.UpdateTime.UTC().Format("20060102T150405.000000000"))
+	return path.Join(getReleaseDirectory(clusterID), manifest.UpdateTime.UTC().Format("20060102T150405.000000000"))
 }
 
 // surveyClusters describes every cluster that has a key in the store. It fails rather than omit one.
@@ -46,7 +50,7 @@ func (r *Reader) describeListedCluster(ctx context.Context, id event.ClusterID) 
 	}
 	cluster, releaseKey := trimplan.Cluster{ID: id, ExpiredIndex: manifest.Expired.EndIndex}, getReleaseKey(id, manifest)
 	cluster.ParentID, _ = event.ParseClusterID(manifest.ParentID) // It is zero if there is none.
-	for _, directory := range []string{getSuccessorDirectory(id), path.Dir(releaseKey)} {
+	for _, directory := range []string{getSuccessorDirectory(id), getReleaseDirectory(id)} {
 		if err := r.store.ListKeys(ctx, directory, func(key string) {
 			_, idError := event.ParseClusterID(path.Base(key))
 			isSuperseded := idError == nil && !slices.Contains(manifest.OverriddenSuccessors, path.Base(key))

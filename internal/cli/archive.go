@@ -33,17 +33,24 @@ has stopped for good, release it. That deletes nothing by itself, and ends if th
 	var config objectstore.Config
 	addArchiveStoreFlags(command.Flags(), &config)
 	isForced := command.Flags().Bool("force", false, "release a cluster that is no rehearsal, such as one of v0.3.0 that was restored")
+	historyName := command.Flags().String("history", "", "release only the log `NAME` that an unforked copy has uploaded under this ID, as the status names it")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		clusterID, err := event.ParseClusterID(arguments[0])
 		if err != nil {
 			return err
 		}
 		reader, err := openArchiveReader(config)
-		if err == nil {
+		if err != nil {
+			return err
+		}
+		released := "Cluster " + clusterID.String()
+		if command.Flags().Changed("history") {
+			released, err = "History "+*historyName, reader.ReleaseHistory(command.Context(), clusterID, *historyName)
+		} else {
 			err = reader.ReleaseCluster(command.Context(), clusterID, *isForced)
 		}
 		if err == nil {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Cluster %s no longer keeps objects from being deleted.\n", clusterID)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s no longer keeps objects from being deleted.\n", released)
 		}
 		return err
 	}

@@ -30,11 +30,13 @@ func (s *server) findEarliestOffsets(ctx context.Context, results map[partition]
 // skipTrimmedRanges marks the streams that have lost records to a trim, and moves the scans of the others to the start of the log.
 func skipTrimmedRanges(streams []*stream) {
 	for _, current := range streams {
+		// Loaded after the partition's start, this could include a trim that the comparison has missed.
+		logStart := current.ends.counted.Load().LogStart
 		if current.getNextOffset() < current.ends.getStartOffset(current.partition.index) {
 			current.discardBatches()
 			current.isOutOfRange = true
 		} else {
-			current.scanOffset = max(current.scanOffset, current.ends.counted.Load().LogStart)
+			current.scanOffset = max(current.scanOffset, logStart)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -39,7 +40,11 @@ func (l leaderService) ConfirmCommit(ctx context.Context) (event.LogPosition, er
 
 // FindRequest implements service.RequestFinder.
 func (l leaderService) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
-	return l.runConfirmedLookup(ctx, func() (event.Receipt, error) { return l.consensus.pipeline.FindRequest(ctx, requestID) })
+	receipt, err := l.runConfirmedLookup(ctx, func() (event.Receipt, error) { return l.consensus.pipeline.FindRequest(ctx, requestID) })
+	if startOffset := l.consensus.state.GetTrim().Last.EndOffset; startOffset > 0 && errors.Is(err, problem.NotFound) {
+		err = problem.Errorf(problem.NotFound, "request ID %q has not committed, or a trim has removed it with the events before offset %d", requestID, startOffset)
+	}
+	return receipt, err
 }
 
 // FindRequestAt implements service.OffsetFinder.

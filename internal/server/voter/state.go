@@ -1,19 +1,45 @@
 package voter
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"time"
 
-	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/server/member"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-func openState(host *member.Host, log logstate.Log, getLogBase func() event.LogPosition) *logstate.Replica {
+// archivedStateTimeout bounds one attempt to take the replicated state from the archive.
+const archivedStateTimeout = time.Minute
+
+func (t *tieredLog) openState() *logstate.Replica {
 	return logstate.OpenReplica(logstate.Config{
-		FS: vfs.OS, DataDirectory: host.Config.DataDirectory, GetClusterID: host.Identity.ClusterID,
-		Log: log, GetLogBase: getLogBase, FetchSnapshot: host.State.FetchSnapshot, Logger: host.Config.Logger,
+		FS: vfs.OS, DataDirectory: t.host.Config.DataDirectory, GetClusterID: t.host.Identity.ClusterID,
+		Log: t.consensus.log, GetLogBase: t.Base, FetchSnapshot: t.fetchSnapshot, Logger: t.host.Config.Logger,
 	})
+}
+
+// fetchSnapshot returns the leader's state. A trimmed log cannot be replayed from its start, so without a leader that has
+// the state it returns that of the archive's checkpoint. Otherwise a cluster whose voters have all lost it would never serve again.
+func (t *tieredLog) fetchSnapshot(ctx context.Context) (*logstate.Machine, error) {
+	fetched, err := t.host.State.FetchSnapshot(ctx)
+	if err == nil && fetched.LogPosition().Index >= t.Base().Index || t.archiver == nil {
+		return fetched, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, archivedStateTimeout)
+	defer cancel()
+	_, applied := t.consensus.state.GetFeatureLevel()
+	archived, archiveError := t.archiver.ReadStateBeyondTrim(ctx, applied.Index, t.consensus.log.LogPosition().Index)
+	if archived == nil {
+		return fetched, errors.Join(err, archiveError)
+	}
+	// The manifest may be that of a copy of this cluster.
+	if committed, err := t.consensus.log.AwaitLogPosition(ctx, archived.LogPosition().Index); err != nil || committed != archived.LogPosition() {
+		return nil, cmp.Or(err, fmt.Errorf("the archive's checkpoint at batch %d is of another log", committed.Index))
+	}
+	return archived, nil
 }
 
 // CallState implements logstate.Caller.

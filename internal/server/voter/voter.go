@@ -213,7 +213,7 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		ConfirmCommit:      leaderService{consensus: c}.ConfirmCommit,
 		GetAppendRefusal:   c.tieredLog.getAppendRefusal,
 	})
-	c.state = openState(host, c.log, c.tieredLog.Base)
+	c.state = c.tieredLog.openState()
 	c.tieredLog.openCheckpointer()
 	c.features = newFeatureLevel(c, image.Committed.Index)
 	c.watcher = leaderprobe.New(leaderprobe.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})

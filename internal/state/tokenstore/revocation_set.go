@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -53,7 +54,14 @@ func (s RevocationSet) AddDirectory(dataDirectory string, clusterID event.Cluste
 			s[key] = nil
 		}
 	}
-	for _, entry := range logstate.ListCheckpointEntries(vfs.OS, dataDirectory, clusterID, keyPrefix) {
+	s.addEntries(logstate.ListCheckpointEntries(vfs.OS, dataDirectory, clusterID, keyPrefix))
+}
+
+// AddState adds the revocations in the replicated state of any copy.
+func (s RevocationSet) AddState(machine *logstate.Machine) { s.addEntries(machine.List(keyPrefix)) }
+
+func (s RevocationSet) addEntries(entries []service.StateEntry) {
+	for _, entry := range entries {
 		if isRevocation(entry.Key, entry.Value) {
 			s[entry.Key] = entry.Value
 		}

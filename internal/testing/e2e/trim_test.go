@@ -101,6 +101,7 @@ func TestTrimShrinksTheArchiveAndSurvivesReplacementAndRestore(t *testing.T) {
 	cluster.waitForStatus(hasRemoved(startOffset))
 	cluster.restartAll()
 	cluster.requireTrimmedLog(startOffset)
+	requireHTTPText(t, http.MethodGet, cluster.GetMember("gateway-1").HTTPURL+"/v1/requests/removed", "", http.StatusNotFound, "or a trim has removed it")
 	if offset := cluster.appendKeyedEvent("removed"); offset < startOffset {
 		t.Fatalf("the freed request ID has offset %d", offset)
 	}

@@ -67,6 +67,8 @@ var plantedRestoreBugs = []struct {
 		"index.Trim(machine.GetTrim().Last)", "index.Trim(c.getTrim().Last)"}},
 	{"TestOnlyReplacedCheckpointsAreDeleted", plantedBug{"checkpoint-of-a-rehearsal-is-deleted", "archive/checkpoint_deletion.go",
 		"range survey.ListUsers(ownerID, clusterID)", "range survey.ListUsers(ownerID, clusterID)[:0]"}},
+	{"TestAnotherHistoryOfTheClusterKeepsItsObjectsUntilItIsReleased", plantedBug{"objects-of-a-clone-are-deleted", "archive/other_histories.go",
+		"else if !isSameLog {", "else if !isSameLog && false {"}},
 	{"TestRestoreIgnoresACheckpointOfAnotherLog", plantedBug{"restore-trusts-any-checkpoint", "server/voter/restore/origin.go",
 		"position.Index == end.Index && position != end", "false"}},
 }

@@ -113,11 +113,11 @@ func (s *selection) selectBaseObject(ctx context.Context, reader *archive.Reader
 	}
 	lastTrimmed, err := reader.FindPrecedingObject(ctx, catalog, max(trimmed.Index, catalog.GetStart().Index)+1)
 	lineage, isComplete := s.listLineage()
-	missingCount, skippedKeys := archive.SurveyPrefix(s.listings, lineage, lastTrimmed, o.base)
+	missingCount, skippedKeys := archive.SurveyPrefix(s.listings, lineage, isComplete, lastTrimmed, o.base)
 	if o.skippedKeys = skippedKeys; s.limits.gapLoss != "" {
 		o.losses = append(o.losses, s.limits.gapLoss)
 	}
-	if missingCount > 0 && isComplete {
+	if missingCount > 0 {
 		o.losses = append(o.losses, fmt.Sprintf("The archive lacks %d objects before offset %d. Their events stay unreadable until you put those back.",
 			missingCount, o.base.End.EndOffset))
 	}
@@ -145,6 +145,19 @@ func (s *selection) checkOrigin(position event.LogPosition, isEnd bool) error {
 		return nil
 	}
 	return errOriginChanged
+}
+
+// checkTrimmedEnd explains an --end-offset that no checkpoint precedes, in a log whose start is deleted.
+func (s *selection) checkTrimmedEnd(ctx context.Context, reader *archive.Reader, config Config, availableEndOffset event.Offset) error {
+	if config.EndOffset == nil || availableEndOffset >= min(*config.EndOffset, s.deletedEndOffset) {
+		return nil
+	}
+	remedy := "the archive has no intact checkpoint; put one back, or add a voter's directory with --source"
+	if oldest := reader.FindOldestCheckpoint(ctx, s.listings[s.clusterID], s.deletedEndOffset); oldest.End.EndOffset > *config.EndOffset {
+		remedy = fmt.Sprintf("the oldest checkpoint ends at offset %d; use that or a later end, or add an older backup with --source", oldest.End.EndOffset)
+	}
+	return fmt.Errorf("--end-offset is %d, and a trim has deleted the events before offset %d. A restore so starts from a checkpoint, and %s",
+		*config.EndOffset, s.deletedEndOffset, remedy)
 }
 
 // copyIndex makes the index of every target start from the origin's.

@@ -33,7 +33,11 @@ func replayState(t *testing.T, log []event.Batch) *logstate.Machine {
 
 // uploadCheckpoint stores a checkpoint of log, which only the listing shows.
 func uploadCheckpoint(t *testing.T, store objectstore.Store, log []event.Batch) {
-	writer, machine := archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: testClusterID}, replayState(t, log)
+	uploadClusterCheckpoint(t, store, testClusterID, log)
+}
+
+func uploadClusterCheckpoint(t *testing.T, store objectstore.Store, clusterID event.ClusterID, log []event.Batch) {
+	writer, machine := archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: clusterID}, replayState(t, log)
 	_, err := writer.AddCheckpoint(t.Context(), machine, func(indexWriter dedup.ArchiveWriter) (dedup.ArchivedIndex, error) {
 		extension := dedup.NewArchivedIndex(dedup.GenerateKey()).Trim(machine.GetTrim().Last).StartExtension(dedup.SipHash)
 		for _, batch := range log {
@@ -186,6 +190,40 @@ func TestTrimmedArchiveIsRestoredFromItsCheckpoint(t *testing.T) {
 	segmenttest.RequireNoError(t, errors.Join(os.Remove(paths[0]), os.Remove(paths[1])))
 	requireRestoredIDs(t, Config{Store: store}, log, 25)
 	requireRestoredIDs(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log)}}, log, 25)
+}
+
+// writeExpiry states in the manifest of clusterID that the objects through expired may be deleted.
+func writeExpiry(t *testing.T, store objectstore.Store, clusterID event.ClusterID, expired event.Batch) {
+	writer := archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: clusterID}
+	manifest, err := writer.ReadManifest(t.Context(), clusterID)
+	manifest.Expired = archive.ManifestPosition{EndIndex: expired.Index(), EndOffset: expired.EndOffset()}
+	segmenttest.RequireNoError(t, errors.Join(err, writer.WriteManifest(t.Context(), manifest)))
+}
+
+func TestEndBeforeTheOldestCheckpointOfATrimmedLogIsExplained(t *testing.T) {
+	log := buildTrimmedLog(t)
+	store := newCheckpointedStore(t, log)
+	writeExpiry(t, store, testClusterID, log[24])
+	paths := globStore(t, store, "objects/*/*")
+	segmenttest.RequireNoError(t, errors.Join(os.Remove(paths[0]), os.Remove(paths[1])))
+	config := Config{Store: store, EndOffset: new(event.Offset(35))}
+	requireFailure(t, config, "a trim has deleted the events before offset 25", "the oldest checkpoint ends at offset 43")
+	requireRestoredIDs(t, Config{Store: store, EndOffset: new(event.Offset(43))}, log, 25)
+	config.SourceDirectories = []string{writeVoter(t, "a", log[:31])}
+	requireRestoredIDs(t, config, log, 25)
+}
+
+func TestLostObjectsOfAClusterWithAnUnknownParentAreReported(t *testing.T) {
+	log, store := buildLog(60), newStore(t)
+	catalog, restoredID := uploadLog(t, store, log[:20], 10), deriveSuccessorID(2, testClusterID, log[:20])
+	for batches := range slices.Chunk(log[20:], 10) {
+		catalog = uploadCluster(t, store, restoredID, "x", catalog, batches)
+	}
+	uploadClusterCheckpoint(t, store, restoredID, log[:55])
+	config := Config{Store: store, ClusterID: restoredID}
+	requireRestoredIDs(t, config, log, 0)
+	segmenttest.RequireNoError(t, os.Remove(globStore(t, store, "objects/*/*")[1]))
+	requireFailure(t, config, "lacks 1 objects before offset 50")
 }
 
 func TestTrimmedDirectoryIsRestoredFromItsState(t *testing.T) {

@@ -94,7 +94,7 @@ func runAttempt(ctx context.Context, config Config, limits *originLimits) (Resul
 	}
 	// A partial listing looks like a gap.
 	if err = cmp.Or(reader.CheckListings(ctx, copies.listings), err); err == nil {
-		err = result.checkEnd(config)
+		err = cmp.Or(copies.checkTrimmedEnd(ctx, reader, config, result.AvailableEndOffset), result.checkEnd(config))
 	}
 	if err != nil {
 		return Result{}, err

@@ -141,7 +141,7 @@ func TestForkBeforeTheStartOfADirectoryIsFound(t *testing.T) {
 	t.Parallel()
 	common, store := buildLog(2), newStore(t)
 	archived := extendLog(common, 2, 30, 99, "copy")
-	name := getHistoryName(uploadLog(t, store, archived, 4))
+	name := uploadLog(t, store, archived, 4).GetHistoryName()
 	directory := writeVoter(t, "a", extendLog(common, 2, 40, 99, "original"))
 	removeFirstSegments(t, directory, 2)
 	config := Config{Store: store, SourceDirectories: []string{directory}}
@@ -156,12 +156,12 @@ func TestArchiveWithTwoHistoriesNeedsAChoice(t *testing.T) {
 	t.Parallel()
 	common, store := buildLog(6), newStore(t)
 	original, copied := extendLog(common, 2, 6, 99, "original"), extendLog(common, 2, 20, 99, "copy")
-	originalName := getHistoryName(uploadLog(t, store, original, 2))
+	originalName := uploadLog(t, store, original, 2).GetHistoryName()
 	// Competing uploaders leave objects with other boundaries.
 	uploadLog(t, store, original[:11], 5)
 	requireRestoredLog(t, Config{Store: store}, original)
 
-	copyName := getHistoryName(uploadLog(t, store, copied, 13))
+	copyName := uploadLog(t, store, copied, 13).GetHistoryName()
 	requireFailure(t, Config{Store: store}, "holds 2 histories", "offset 12: --prefer "+originalName, "offset 26: --prefer "+copyName)
 	requireRestoredLog(t, Config{Store: store, Preferred: []string{originalName}}, original)
 	requireRestoredLog(t, Config{Store: store, Preferred: []string{copyName}}, copied)

@@ -43,11 +43,28 @@ func (s *selection) readOtherObjects(ctx context.Context, reader *archive.Reader
 			deniedKeys, err = reader.ScanListedObjects(ctx, listing, scannedKeys, s.revocations.AddBatch)
 			s.deniedKeys = append(s.deniedKeys, deniedKeys...)
 		}
+		if err == nil && isRelated {
+			err = s.readTrimmedRevocations(ctx, reader, clusterID)
+		}
 		if err != nil {
 			return fmt.Errorf("search the objects of cluster %s for token revocations: %w", clusterID, err)
 		}
 	}
 	return nil
+}
+
+// readTrimmedRevocations takes those of a cluster that has deleted objects from its checkpoint.
+func (s *selection) readTrimmedRevocations(ctx context.Context, reader *archive.Reader, clusterID event.ClusterID) error {
+	if s.manifests[clusterID].Expired.EndIndex == 0 {
+		return nil
+	}
+	state, err := reader.ReadListedState(ctx, s.listings[clusterID])
+	if state != nil {
+		s.revocations.AddState(state)
+	} else if objectstore.IsAccessDenied(err) {
+		s.deniedKeys, err = append(s.deniedKeys, s.manifests[clusterID].Checkpoint.Key), nil
+	}
+	return err
 }
 
 // maySharePrefix reports whether the archived log of clusterID may start with the same batch as the selected one.

@@ -35,6 +35,14 @@ func TestRevocationsOfOtherHistoriesAreKept(t *testing.T) {
 			uploadCluster(t, config.Store, successorID, "x", catalog, revoking[len(shared)+1:])
 			segmenttest.RequireNoError(t, os.Truncate(filepath.Join(config.Store.String(), catalog.GetLast().GetKey()), 2))
 		}, 1},
+		"successor that has trimmed the revocation": {func(t *testing.T, config *Config, catalog archive.Catalog) {
+			catalog = uploadCluster(t, config.Store, successorID, "x", catalog, revoking[len(shared):])
+			extended := extendLog(revoking, 1, 1, 99, "later")
+			uploadCluster(t, config.Store, successorID, "x", catalog, extended[len(revoking):])
+			uploadClusterCheckpoint(t, config.Store, successorID, extended)
+			writeExpiry(t, config.Store, successorID, revoking[len(revoking)-1])
+			segmenttest.RequireNoError(t, os.Remove(filepath.Join(config.Store.String(), catalog.GetLast().GetKey())))
+		}, 1},
 		"directory of a successor": {func(t *testing.T, config *Config, _ archive.Catalog) {
 			config.SourceDirectories = []string{writeVoterInState(t, "a", revoking, raft.HardState{ClusterID: successorID, Term: 1})}
 		}, 1},

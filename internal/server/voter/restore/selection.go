@@ -36,6 +36,8 @@ type selection struct {
 	limits    *originLimits
 	// first describes the first batch of the log, which a restored cluster shares with its source. It is zero if no copy has it.
 	first event.LogPosition
+	// deletedEndOffset ends the trimmed events that the archive need not have.
+	deletedEndOffset event.Offset
 	// revocations has those of all copies that the restored log lacks so far.
 	revocations tokenstore.RevocationSet
 	// deniedKeys is Result.DeniedObjects.
@@ -162,6 +164,7 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 	if err != nil {
 		return err
 	}
+	s.deletedEndOffset = max(manifest.Expired.EndOffset, catalog.GetStart().EndOffset)
 	var newer []archive.Reference
 	// Among several histories, an object without an index could belong to any.
 	if len(histories.Catalogs) <= 1 {
@@ -191,8 +194,8 @@ func selectHistory(histories archive.Histories, config Config) (selected archive
 	var choices string
 	preferredCount := 0
 	for _, catalog := range histories.Catalogs {
-		choices += describeChoice(catalog.GetLast().End, "--prefer "+getHistoryName(catalog))
-		if len(histories.Catalogs) == 1 || slices.Contains(config.Preferred, getHistoryName(catalog)) {
+		choices += describeChoice(catalog.GetLast().End, "--prefer "+catalog.GetHistoryName())
+		if len(histories.Catalogs) == 1 || slices.Contains(config.Preferred, catalog.GetHistoryName()) {
 			selected, preferredCount = catalog, preferredCount+1
 		}
 	}

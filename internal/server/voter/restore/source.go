@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"path"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -71,15 +70,12 @@ func newDirectorySource(directory string, survivor *voterstore.ReadOnlyStore, re
 	return s
 }
 
-// getHistoryName returns the file name of the last object.
-func getHistoryName(catalog archive.Catalog) string { return path.Base(catalog.GetLast().GetKey()) }
-
 // newArchiveSource omits the objects through skipped.
 func newArchiveSource(
 	ctx context.Context, reader *archive.Reader, catalog archive.Catalog, skipped archive.Reference, newer []archive.Reference, revocations tokenstore.RevocationSet,
 ) *source {
 	last := catalog.GetLast().End
-	s := &source{name: getHistoryName(catalog), last: last, commitIndex: last.Index, syncedIndex: last.Index, revocations: revocations}
+	s := &source{name: catalog.GetHistoryName(), last: last, commitIndex: last.Index, syncedIndex: last.Index, revocations: revocations}
 	ctx, cancel := context.WithCancel(ctx)
 	objects := make(chan archive.ScannedObject)
 	var scanError error
