@@ -22,11 +22,17 @@ Five runs had 184,000 acknowledged appends, 107,000 old retries and 80 trims: tw
 Each ended by reading the whole log and retrying 4,000 IDs, and those with an archive passed `archive verify`. One also repeated those checks on the restored cluster.
 The other three with an archive did not get that far, because my script restored only one voter. Forks of a trimmed log passed, with and without an archive.
 
+A sixth run, after the fixes below, had 21,000 appends and passed all checks, also on the restored cluster. So did two more:
+
+- A v0.3.0 cluster with 32,000 random IDs was upgraded member by member, and then trimmed, with ten kills of the leader or of all voters. kcat read exactly the kept records.
+  Its earliest and latest offsets, the groups' cursors and 3,000 retries were the same after a restore.
+- A token whose revocation had been trimmed and deleted stayed revoked after a restore.
+
 ## Finds
 
 | Bug | How it showed | Fix |
 |---|---|---|
-| loss-1280 | An unforked block-level clone trimmed its log, and deleted eight objects that production needed. The survey counts clusters by ID, and the clone has no ID of its own, although the archive showed both logs. | Every deletion first searches the cluster's objects for another history. |
+| loss-1280 | An unforked block-level clone trimmed its log, and deleted objects that production needed. The survey counts clusters by ID, and the clone has no ID of its own, although the archive showed both logs. | Every deletion first searches the cluster's objects for another history. |
 | hang-1283 | All voters lost the file of the replicated state after a deletion. They replayed from batch 1 for ever, beside a checkpoint with that state. A single voter needs only one damaged file for this. | Without a leader's copy, a voter takes the checkpoint's state, after comparing its position with its log. |
 | wrong-1281 | `restore --end-offset` before the oldest checkpoint of a trimmed log said "the log ends at offset 0". No page named that limit. | The error names the oldest checkpoint. |
 | wrong-1282 | A search for a trimmed request ID said that it "has not committed". | The error names the trim. |
@@ -48,5 +54,5 @@ The read-ahead also checked its memory before it released its lock, so two repla
 ## Not reached
 
 - The load was about 300 appends a second. No run had sharded runs, real S3, or the retention with wrong clocks on processes; only the simulator has those clocks.
-- Kafka clients were not in the record, and the index's migration was killed only by its own test.
+- Kafka producers and running groups were not in the record. The kills followed the migration's first checkpoint, and none interrupted it.
 - hang-1285 and hang-1286 are from the authors' notes, and have no case. Members of v0.3.0 cannot be in a trimmed cluster, because feature level 4 refuses them.
