@@ -38,7 +38,8 @@ func TestReservationDelaysOnlyOtherWritesOfItsKey(t *testing.T) {
 		table.reserveKey(t.Context(), "a", 5, time.Second)
 		startWrite("a", 6)(0)
 		expectElapsed(1030 * time.Millisecond)
-		if time.Sleep(time.Millisecond); len(table.writeCounts) != 0 {
+		synctest.Wait()
+		if len(table.writeCounts) != 0 {
 			t.Fatalf("the table still counts the writes %v", table.writeCounts)
 		}
 	})
