@@ -15,8 +15,11 @@ The abandoned records then followed them, so a consumer that keeps each key's la
 | A second table of epochs in the leader | One more lookup for each batch, in the sequencer and in the index. |
 | Put the epoch into the high bits of the sequences that the leader already compares | Chosen. The table of overlaps loses the epoch from its key, and needs no further entry or lookup. |
 
-The leader cannot fence a record with its own request ID, which names no producer. It also forgets an epoch as it does an overlap: after 32,768 other partitions of producers,
-or after a flush of its index and a restart. All of that would have to happen within the batch's deadline.
+That first fix left records with their own request IDs, which name no producer: the same steps reordered them in 3 of 3 runs. From feature level 4 each such append states its epoch in `after`,
+which it did not use. A field of its own would have changed the block's codec, its tag and the relays, and an entry's eight flags are taken. Delaying a new epoch for 20 s would make the producer time out again.
+
+What remains: the index has only request IDs, so a new leader learns the epoch of such records from the partition's next one. A failover would have to follow the new epoch's last record within
+the 20 s of the old batch. The leader also forgets an epoch as it does an overlap, after 32,768 other partitions of producers, or after a flush of its index and a restart. Neither was tried.
 
 ## hang-1341: `restore --supersede` from followers alone checked nothing
 

@@ -31,7 +31,7 @@ const (
 	minBulkBytes = 64 << 10
 	// minLinkBytesPerSecond is the slowest link to the leader on which a connection's appends meet their deadlines.
 	minLinkBytesPerSecond = 100_000
-	// maxAppendTimeout bounds how late a paused gateway can store a split batch of an epoch that its producer has left. The leader refuses any other.
+	// maxAppendTimeout bounds how long the leader must remember a new epoch to refuse what a paused gateway holds of an earlier one.
 	maxAppendTimeout = 4 * service.DefaultTimeout
 )
 

@@ -17,6 +17,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // pendingBatch is a producer's batch that the receiver has queued for the responder.
@@ -195,6 +196,10 @@ func (c *connection) startAppend(ctx context.Context, produce *pendingProduce, p
 	// A trim may have freed the request ID of a predecessor that this run has seen stored.
 	if position.Sequence > 0 && position.SettledCount == position.Sequence && c.Backend.GetStartOffset() > 0 {
 		request.After = ""
+	}
+	// The leader refuses an earlier epoch, which these request IDs do not show.
+	if pending.plan.IsSplit && pending.run.IsIdempotent() && c.Store.GetFeatureLevel() >= wire.FeatureLevel4 {
+		request.After = pending.run.IDPrefix
 	}
 	startTime, timeout := produce.received.arrivalTime, getAppendTimeout(c.unansweredBytes.Load(), produce.body.timeout)
 	if usesSplitWindow {

@@ -93,6 +93,9 @@ func (g *Grant) AuthorizeRequestID(requestID string) error {
 // AuthorizeAppend checks the request ID and the topics of a valid append, and sets its Writer.
 // Its After may be any request ID, so that an append can follow another application's.
 func (g *Grant) AuthorizeAppend(request *event.Append) error {
+	if _, isEpoch := event.ParseKafkaEpoch(request.After); isEpoch {
+		return problem.Errorf(problem.InvalidRequest, "after is %.300q, which names the epoch of a Kafka producer; name an append", request.After)
+	}
 	if request.Writer = g.GetTokenName(); g.HasTopicLimit() {
 		for topic := range request.IterateTopics {
 			if err := g.AuthorizeTopic(topic); err != nil {

@@ -37,6 +37,15 @@ func prepareAppendCheck(t testing.TB) (check func()) {
 	}
 }
 
+func TestNoClientStatesTheEpochOfAKafkaProducer(t *testing.T) {
+	var grant *Grant
+	for after, expected := range map[string]error{"7/1/5ca1-3/": problem.InvalidRequest, "7/1/5ca1-3/9": nil} {
+		if err := grant.AuthorizeAppend(&event.Append{RequestID: "a", After: event.KafkaBatchIDPrefix + after}); !errors.Is(err, expected) {
+			t.Errorf("after %q gives %v, expected %v", after, err, expected)
+		}
+	}
+}
+
 func TestAuthorizeAppendAllocatesNothing(t *testing.T) {
 	if count := testing.AllocsPerRun(100, prepareAppendCheck(t)); count > 0 {
 		t.Errorf("got %v allocations", count)

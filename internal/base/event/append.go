@@ -31,7 +31,7 @@ type ContentHash uint64
 // Values from NewAppend and DecodeAppend are within all limits.
 type Append struct {
 	RequestID string
-	// After is a request ID that must precede this one in the log, or empty.
+	// After is a request ID that must precede this one in the log, or empty. ParseKafkaEpoch describes its only other use.
 	After      string
 	EventCount int
 	// Payload is the encoded events and their topics. It is immutable.

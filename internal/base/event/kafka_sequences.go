@@ -48,10 +48,28 @@ func ParseKafkaSequences[Text string | []byte](requestID Text, eventCount int) (
 		return KafkaSequences{}, false
 	}
 	separatorIndex := strings.LastIndexByte(fields, '/')
-	producerID, afterID, _ := strings.Cut(fields[:separatorIndex], "/")
+	sequences, isValid := parseKafkaProducer(fields[:separatorIndex])
+	last, err := strconv.ParseUint(fields[separatorIndex+1:], 10, kafkaSequenceBits-1)
+	sequences.End += int64(last) + 1
+	sequences.First = sequences.End - int64(eventCount)
+	return sequences, isValid && err == nil
+}
+
+// ParseKafkaEpoch accepts such a request ID without its LAST_SEQUENCE, and returns the empty range at the start of that epoch.
+// From feature level 4 it is the Append.After of a record whose own request ID names no producer. It then names no predecessor.
+func ParseKafkaEpoch(after string) (_ KafkaSequences, isEpoch bool) {
+	fields, hasPrefix := strings.CutPrefix(after, KafkaBatchIDPrefix)
+	if !hasPrefix || !strings.HasSuffix(fields, "/") {
+		return KafkaSequences{}, false
+	}
+	return parseKafkaProducer(fields[:len(fields)-1])
+}
+
+// parseKafkaProducer takes the fields before LAST_SEQUENCE.
+func parseKafkaProducer(fields string) (epochStart KafkaSequences, isValid bool) {
+	producerID, afterID, _ := strings.Cut(fields, "/")
 	epochText, partition, _ := strings.Cut(afterID, "/")
-	epoch, epochErr := strconv.ParseUint(epochText, 10, kafkaEpochBits)
-	last, lastErr := strconv.ParseUint(fields[separatorIndex+1:], 10, kafkaSequenceBits-1)
-	end, producerKey := int64(epoch<<kafkaSequenceBits+last+1), xxh3.HashStringSeed(partition, xxh3.HashString(producerID))
-	return KafkaSequences{ProducerKey: producerKey, First: end - int64(eventCount), End: end}, epochErr == nil && lastErr == nil
+	epoch, err := strconv.ParseUint(epochText, 10, kafkaEpochBits)
+	start := int64(epoch << kafkaSequenceBits)
+	return KafkaSequences{ProducerKey: xxh3.HashStringSeed(partition, xxh3.HashString(producerID)), First: start, End: start}, err == nil
 }

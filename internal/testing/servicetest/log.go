@@ -64,7 +64,8 @@ func (l *Log) storeAppend(request event.Append) (event.Receipt, error) {
 		stored.receipt.Duplicate = true
 		return stored.receipt, nil
 	}
-	if _, exists := l.requests[request.After]; !exists && request.After != "" {
+	_, isEpoch := event.ParseKafkaEpoch(request.After)
+	if _, exists := l.requests[request.After]; !exists && request.After != "" && !isEpoch {
 		return event.Receipt{}, problem.Errorf(problem.PredecessorMissing, "request ID %q is not in the log", request.After)
 	}
 	l.commitLocked([]event.Append{request})

@@ -17,6 +17,8 @@ var plantedBlockBugs = []struct {
 		"sequencer", "TestDeferredAppendLeavesItsBlockAndIsStatedOnce"},
 	{plantedBug{"leader-stores-an-earlier-kafka-epoch", "write/sequencer/kafka_overlap.go", "sequences.IsFencedBy(lastEnd)", "false"},
 		"sequencer", "TestKafkaBatchOfAnEarlierEpochIsRefused"},
+	{plantedBug{"leader-forgets-a-stated-kafka-epoch", "write/sequencer/kafka_overlap.go", "sequences.End <= lastEnd", "true"},
+		"sequencer", "TestKafkaRecordWithItsOwnRequestIDStatesItsEpoch"},
 	{plantedBug{"batch-keeps-a-frame-with-other-appends", "base/event/payload_frame.go",
 		"unsafe.SliceData(payload) != unsafe.SliceData(remaining)", "unsafe.SliceData(payload) == nil"},
 		"block", "TestBatchKeepsOnlyTheFramesWhoseAppendsAreComplete"},

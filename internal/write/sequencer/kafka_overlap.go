@@ -10,7 +10,7 @@ import (
 // The same holds for a batch of an old epoch that a gateway has delayed after its own check of the epoch.
 
 var (
-	errEpochFenced         = problem.Errorf(problem.RequestIDConflict, "this Kafka producer has continued with a later epoch")
+	errEpochFenced         = problem.Errorf(problem.PredecessorMissing, "this Kafka producer has continued with a later epoch")
 	errOverlapsCommitted   = problem.Errorf(problem.RequestIDConflict, "a stored batch of this Kafka producer has some of this batch's sequences")
 	errOverlapsUncommitted = problem.Errorf(problem.PredecessorMissing, "an uncommitted batch of this Kafka producer has some of this batch's sequences; retry later")
 )
@@ -21,12 +21,20 @@ type orderedSequences struct {
 	index event.Index
 }
 
+func isKafkaEpoch(after string) bool {
+	_, isEpoch := event.ParseKafkaEpoch(after)
+	return isEpoch
+}
+
 // claimKafkaSequences returns the refusal of an append that is about to be ordered, or else records its sequences.
 // The index has all batches of earlier terms by then; see IsWaitingForIndex.
 func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
 	sequences, isBatch := event.ParseKafkaSequences(request.RequestID, request.EventCount)
 	if !isBatch {
-		return nil
+		var isEpoch bool
+		if sequences, isEpoch = event.ParseKafkaEpoch(request.After); !isEpoch {
+			return nil
+		}
 	}
 	ordered := s.kafkaSequences.Get(sequences.ProducerKey)
 	lastEnd := ordered.end
@@ -36,6 +44,11 @@ func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
 	switch {
 	case sequences.IsFencedBy(lastEnd):
 		return errEpochFenced
+	case !isBatch:
+		// A record with its own request ID states only its epoch.
+		if sequences.End <= lastEnd {
+			return nil
+		}
 	case request.After == "" && !sequences.IsFirstOfEpoch():
 		// The batch follows one whose records have their own request IDs, and their sequences may be reused.
 		return nil

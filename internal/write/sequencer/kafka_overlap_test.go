@@ -48,11 +48,11 @@ func TestKafkaBatchOfAnEarlierEpochIsRefused(t *testing.T) {
 	h.submitKafkaBatch("7/0/5ca1-3", 0, 10)
 	h.commitAll()
 	laterEpoch := h.submitKafkaBatch("7/2/5ca1-3", 0, 1)
-	h.requireError(problem.RequestIDConflict, h.submitKafkaBatch("7/0/5ca1-3", 10, 11), h.submitKafkaBatch("7/1/5ca1-3", 0, 1))
+	h.requireError(problem.PredecessorMissing, h.submitKafkaBatch("7/0/5ca1-3", 10, 11), h.submitKafkaBatch("7/1/5ca1-3", 0, 1))
 	withoutAfter, _ := event.NewReservedAppend(event.KafkaBatchIDPrefix+"7/0/5ca1-3/11", "", event.Event{})
 	unordered := h.submitCall(h.prepareCall(withoutAfter, testTimeout))
 	h.finishLookups()
-	h.requireError(problem.RequestIDConflict, unordered)
+	h.requireError(problem.PredecessorMissing, unordered)
 	otherPartition, otherProducer := h.submitKafkaBatch("7/0/5ca1-4", 0, 1), h.submitKafkaBatch("8/0/5ca1-3", 0, 1)
 	h.commitAll()
 	h.requireReceipt(laterEpoch, 11, false)
@@ -66,7 +66,26 @@ func TestKafkaBatchOfAnEarlierEpochIsRefused(t *testing.T) {
 	indexed, _ := event.ParseKafkaSequences(event.KafkaBatchIDPrefix+"7/2/5ca1-3/0", 1)
 	h.GetIndexedSequenceEnd = func(uint64) int64 { return indexed.End }
 	h.indexCommitted()
-	h.requireError(problem.RequestIDConflict, h.submitKafkaBatch("7/0/5ca1-3", 10, 11))
+	h.requireError(problem.PredecessorMissing, h.submitKafkaBatch("7/0/5ca1-3", 10, 11))
+}
+
+func TestKafkaRecordWithItsOwnRequestIDStatesItsEpoch(t *testing.T) {
+	h := newHarness(t, GetDefaultLimits())
+	submitRecord := func(requestID string, epoch int) *call {
+		request, _ := event.NewAppend(requestID, fmt.Sprint(event.KafkaBatchIDPrefix, "7/", epoch, "/5ca1-3/"), event.Event{})
+		submitted := h.submitCall(h.prepareCall(request, testTimeout))
+		h.finishLookups()
+		return submitted
+	}
+	stored := []*call{submitRecord("a", 0), submitRecord("b", 1), submitRecord("c", 1)}
+	h.requireError(problem.PredecessorMissing, submitRecord("e", 0), h.submitKafkaBatch("7/0/5ca1-3", 0, 1))
+	stored = append(stored, h.submitKafkaBatch("7/1/5ca1-3", 0, 1), submitRecord("d", 1))
+	h.commitAll()
+	for i, current := range stored {
+		h.requireReceipt(current, event.Offset(i+1), false)
+	}
+	h.requireError(problem.RequestIDConflict, h.submitKafkaBatch("7/1/5ca1-3", 0, 2))
+	h.requireReceipt(submitRecord("a", 0), 1, true)
 }
 
 func TestKafkaBatchThatOverlapsAnIndexedOneIsRefused(t *testing.T) {

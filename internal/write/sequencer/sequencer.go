@@ -145,7 +145,7 @@ func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idS
 	state.referenceCount++
 	state.attemptCount++
 	state.hasHadAttempt = true
-	if after := request.Append.After; after != "" {
+	if after := request.Append.After; after != "" && !isKafkaEpoch(after) {
 		admitted.predecessor = s.ids.acquire(after, s.ids.states.hashRequestID(after), 0)
 		s.lookups.addIfUnresolved(admitted.predecessor, request.ChainPosition.ChainID)
 	}
