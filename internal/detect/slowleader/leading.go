@@ -84,7 +84,7 @@ func (p *Policy) Decide(canSucceed func(raft.VoterID) bool) Comparison {
 		return Comparison{}
 	}
 	l.latest, l.latestAt, l.slowSince = current, p.now, min(l.slowSince, p.now)
-	if p.load.isCPUBound() || p.GetHoldDown() > 0 {
+	if p.load.isCPUBound(current.Cause) || p.GetHoldDown() > 0 {
 		l.eligibleSince, l.requested = clock.Never, Comparison{}
 		return Comparison{}
 	}
@@ -155,7 +155,7 @@ func (p *Policy) FindWaitReason() (Comparison, WaitReason) {
 		return Comparison{}, WaitReasonNone
 	case p.GetHoldDown() > 0:
 		return l.latest, WaitReasonHoldDown
-	case p.load.isCPUBound():
+	case p.load.isCPUBound(l.latest.Cause):
 		return l.latest, WaitReasonCPUBound
 	default:
 		return l.latest, WaitReasonNoSuccessor

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 )
 
@@ -24,6 +25,7 @@ type load struct {
 	utilization rate
 	// The lateness of ticks is busy as far as the process used a core meanwhile, and otherwise idle.
 	busyLateness, idleLateness rate
+	isOverloaded               bool
 }
 
 // recordTick adds a tick that follows the previous one after elapsed.
@@ -31,6 +33,7 @@ func (l *load) recordTick(elapsed time.Duration, usage CPUUsage) {
 	for _, average := range []*rate{&l.utilization, &l.busyLateness, &l.idleLateness} {
 		average.decayOver(elapsed)
 	}
+	l.isOverloaded = usage.IsOverloaded
 	lateness := max(0, elapsed-raft.TickInterval)
 	busyLateness := min(lateness, usage.Duration)
 	l.utilization.addAmount(usage.Duration.Seconds() / float64(max(1, usage.CoreCount)))
@@ -38,8 +41,12 @@ func (l *load) recordTick(elapsed time.Duration, usage CPUUsage) {
 	l.idleLateness.addAmount((lateness - busyLateness).Seconds())
 }
 
-// isCPUBound reports whether the process's own work explains its delays.
-func (l *load) isCPUBound() bool {
+// isCPUBound reports whether the process's own work explains the cause of its slowness.
+// An overloaded leader uses all the CPU time that it gets, which is less than its cores if other processes share them.
+func (l *load) isCPUBound(cause service.SlowCause) bool {
+	if cause == service.SlowDelay && l.isOverloaded && l.utilization.perSecond >= maxOverloadUtilization {
+		return true
+	}
 	return l.utilization.perSecond >= maxUtilization || l.busyLateness.perSecond >= max(maxBusyLateness, l.idleLateness.perSecond)
 }
 
@@ -48,4 +55,6 @@ type CPUUsage struct {
 	Duration time.Duration
 	// CoreCount is how many cores it may use at once.
 	CoreCount int
+	// IsOverloaded is true while it leads and limits the credit of its members.
+	IsOverloaded bool
 }

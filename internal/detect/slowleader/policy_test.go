@@ -150,6 +150,20 @@ func TestLeaderStaysWhileItsOwnWorkSaturatesItsCores(t *testing.T) {
 	}
 }
 
+func TestOverloadedLeaderStaysUnlessItGetsLittleCPUTime(t *testing.T) {
+	for usage, isStaying := range map[CPUUsage]bool{
+		{Duration: raft.TickInterval, CoreCount: 2, IsOverloaded: true}: true,
+		{Duration: raft.TickInterval, CoreCount: 2}:                     false,
+		{Duration: raft.TickInterval, CoreCount: 8, IsOverloaded: true}: false,
+	} {
+		h := newHarness(5, delayLeaderTo(1, 2, 3, 4))
+		h.leaderUsage = usage
+		if decision := h.runUntilDecision(10 * time.Second); (decision.Cause == "") != isStaying {
+			t.Errorf("with %+v the decision is %+v, expected isStaying %t", usage, decision, isStaying)
+		}
+	}
+}
+
 func TestHoldDownReachesEveryVoterAndEnds(t *testing.T) {
 	h := newHarness(5, func(*Probe) time.Duration { return 100 * time.Millisecond })
 	h.policies[1].StartHoldDown(1)

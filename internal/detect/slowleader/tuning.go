@@ -33,6 +33,8 @@ const (
 	loadTimeConstant = time.Second
 	// maxUtilization exceeds that of a process which runs half the time.
 	maxUtilization = 0.7
+	// maxOverloadUtilization replaces it for an overloaded leader that does not pause.
+	maxOverloadUtilization = 0.33
 	// maxBusyLateness is the share of the time for which a process's own work may delay its timer.
 	maxBusyLateness = 0.2
 

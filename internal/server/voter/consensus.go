@@ -221,6 +221,7 @@ func (c *consensus) runClock(ctx context.Context) {
 	meter := cpuMeter{usedDuration: budget.GetCPUTime()}
 	for notify.Wait(ctx, ticker.C) {
 		usage := meter.measureUsage()
+		usage.IsOverloaded = c.uplinkServer.IsOverloaded()
 		c.applyInput(func(now clock.Instant) {
 			c.node.Tick(now, usage)
 			c.mesh.refreshRoutesLocked()

@@ -189,5 +189,8 @@ func (g *Grantor) GetCredit(now clock.Instant) block.Credit {
 	return credit
 }
 
+// IsLimiting reports whether the credit is limited, which outlasts a congestion by creditHoldDuration.
+func (g *Grantor) IsLimiting() bool { return g.limitBytes.Load() != 0 }
+
 // HasBacklog reports whether enough appends are unanswered to delay the members' other messages.
 func (g *Grantor) HasBacklog() bool { return g.backlogBytes.Load() >= 8*minBacklogBytes }

@@ -58,6 +58,14 @@ func (c *Client) AppendAll(requests []chain.Request) {
 	if c.tryInput(&inboxInput{requests: requests}) {
 		return
 	}
+	// On one thread the holder of the mutex was preempted, and the other readers would fill the inbox before it runs again.
+	if len(requests) >= backlogAppendCount && runtime.GOMAXPROCS(0) == 1 {
+		c.applyInput(func(now clock.Instant) {
+			c.applyInputsLocked(now, c.inbox.takeAll())
+			c.applyInputsLocked(now, &inboxInput{requests: requests})
+		})
+		return
+	}
 	for c.inbox.byteCount.Load() >= maxInboxBytes {
 		time.Sleep(fullInboxDelay)
 	}

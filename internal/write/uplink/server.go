@@ -102,6 +102,9 @@ func (s *Server) ObserveCommitDuration(duration time.Duration) {
 	s.blocks.Grantor.ObserveCommitDuration(duration)
 }
 
+// IsOverloaded calls admission.Grantor.IsLimiting.
+func (s *Server) IsOverloaded() bool { return s.blocks.Grantor.IsLimiting() }
+
 // ServeConn is the transport.Handler of transport.ChannelUplink.
 func (s *Server) ServeConn(conn *transport.Conn) {
 	var queries errgroup.Group
