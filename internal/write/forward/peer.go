@@ -82,8 +82,12 @@ func (f *Forwarder[Token]) passOnTaggedRun(now clock.Instant, run *block.Run, pa
 
 // addPeerRun counts a wait in this member as residence, so that the peer measures only the links.
 func (f *Forwarder[Token]) addPeerRun(now clock.Instant, first *attempt[Token], run block.Run) {
-	replies := &f.effects.PeerReplies
-	replies.runs = append(replies.runs, peerRun{first.peer, run, max(now.Sub(first.submittedAt)-f.peers.transit, 0), f.peers.transit})
+	added := peerRun{sender: first.peer, run: run, residence: max(now.Sub(first.submittedAt)-f.peers.transit, 0)}
+	// A gateway leaves a relay whose own link is slow. A member without the leader has no such choice, and must measure both links.
+	if first.entry.Origin.Gateway != "" {
+		added.transit = f.peers.transit
+	}
+	f.effects.PeerReplies.runs = append(f.effects.PeerReplies.runs, added)
 }
 
 func convertOutcome(id block.ID, outcome *Outcome) block.Run {
