@@ -61,6 +61,8 @@ Goroutine dumps showed 43 of the 64 connections in `Mutex.Lock`, the convoy of [
 - An inbox without a lock for the appends held 150,000. At 200,000 goodput still fell to 71,000 to 112,000, with 270,000 to 390,000 unknown outcomes: the deliveries of replies formed the same convoy, and so did callers at a full inbox.
 - With the replies in the inbox too, and a sleep at a full one, 220,000 offered gave 145,000 a second against 113,000 before, in one run each on a busy host.
 - On 32 CPUs, 700,000 offered gave 407,000, 467,000 and 401,000, against 637,000, 627,000 and 649,000 before. The mutex was held for 92% of the time, about 2 µs for each append, mostly in cache misses.
+- Four forwarders on a voter with 16 threads, each for a quarter of the connections, gave 347,000, 72,000 and 97,000 against 286,000, 177,000 and 318,000 for one.
+  The CPUs waited 112 to 301 s for the host in each run of 25 s, so that decides nothing, and the change is not kept. It needs a quiet machine.
 
 ## What failed, and wrong guesses
 
