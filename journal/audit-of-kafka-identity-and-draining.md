@@ -24,3 +24,29 @@ the 20 s of the old batch. The leader also forgets an epoch as it does an overla
 ## hang-1341: `restore --supersede` from followers alone checked nothing
 
 Followers store no addresses of voters, and without `--archive` there is no manifest. A drill could thus supersede a running v0.3.0 without `--attest-stopped`. It now needs that flag.
+
+## What was checked, without a further find
+
+The machine had several times more runnable processes than CPUs, so the rates were low: below 10,000 events a second on average.
+
+| Promise | Runs |
+|---|---|
+| An idempotent producer's records are stored once, in order, at their acknowledged offsets | Two runs, one after each fix of wrong-1340, of 12 producers of six libraries, some with timeouts short enough for new epochs. 22 faults: gateways paused for up to 18 s with a backlog, drains, killed leaders and lost quorums. 340,000 records. |
+| `acks=0` loses nothing without an error of the cluster | Ten uploads of 20 MB and four idempotent ones through a gateway of 128 MiB, while all voters paused. Then pauses of the gateway for 5, 12 and 19 s, a killed and a paused leader, and a drain. v0.3.0 lost 5 records in that stop. With lost quorums and cut-off gateways, a producer lost 30% of its records in one run, as the docs allow. |
+| Groups skip nothing | `kafka_libraries_outlast_random_faults` with the default drain and faults of up to 19 s: two new seeds, one with an upgrade |
+| A consumer takes its position for the end only if that is true | 200 replays with `kcat -e`, 46 of them in a group, through about 30 faults. Each had all records that were acknowledged before it began. Three more ended with an error. |
+| An ordinary cluster resumes after a power cut | 22 rolling upgrades from v0.3.0, with 1 to 5 voters done, and two cuts each. Ten were within 2 s of feature level 4. None waited. |
+| A clone's directory replaces no event | 20 clusters of v0.3.0 or mixed releases with one or two such directories. All waited. 400 new seeds passed with and without an archive. |
+| The archive is complete after SIGTERM to all voters | 10 stops with the default drain and an interval of 60 s, and 3 under the load of `random_faults` |
+| P1 to P5, and the order of `Producer`s | That load for 230 s, while all voters, all gateways or the first zone of `leader-zones` drained, were killed or were cut off |
+| A reserved write of a cursor succeeds | Six killed or paused leaders during one. The other writer's 6,545 writes succeeded, with ascending versions. |
+| Any valid token reads the settings, and only an admin sets them | No token, and an admin, read, append and revoked one, on each role, over HTTP and the native protocol, and 11 invalid names or values |
+
+Three rollbacks that go unnoticed are three lost disks, so P1 does not cover them. With two, a cold start takes the longest log of all five voters, whichever count as lost. That was only argued.
+
+## Not reached
+
+- The hardest history of loss-954 on processes. In all 20 clusters a voter had recorded a commit that the clone lacked, or the voters waited for another reason, so only the simulator tests the proof of origin itself.
+- These power cuts killed the processes and removed their markers, but dropped no unsynced write.
+- The move of idle partitions' cursors was read, and ran only in the one upgrade above. FindCoordinator without a quorum ran only with kcat's groups.
+- TLS under faults, and peak load.
