@@ -29,10 +29,14 @@ All used TLS, `programs/load` and the faults of `random_faults.py` that keep the
 | 1305 | Shared hosts, mixed members, and the clients of v0.3.0 | 456,947 | Clean, except for the intended refusal of `after` in an upload, and the warning about old members |
 | 1306 | Shared hosts, race detector | 84,421 | No race and no wrong answer, but **no recovery within 45 s**, and four Kafka producers had not drained after 50 s |
 | 1306 | The same without the race detector | 301,753 | Clean, and recovered in 3 s |
+| 1307 | Shared hosts, after the fix of the [leader's collapse](tenfold-load.md) | 659,028 | Clean |
+| 1308 | As 1305, after that fix | 619,752 | The refusals of `after`, and 10,390 Kafka records that differ for the checker of v0.3.0, which lacks `quorlog-origin-id` |
+| 1308 | The same, with today's rule for that header in the checker | 1,031,817 | As 1305 |
 
 The failed run had a load average of 160 on 8 CPUs, and gateways with round trips of up to 6 s. A lack of CPU time is the likely cause, but is not proven.
 
 Eight gateways behind one relay were also offered about 1.6 times what they could store, with 2 s deadlines and pauses and kills. Goodput did not collapse, and the `bench` of both releases verified the log.
+In a stall of 7 s with compressed blocks, voters reached 186 of their 256 MiB, and gateways 118 of 128 MiB. In both runs the leader was once replaced for being slow.
 `FuzzAcceptedFrameDecodesAlikeBetweenOthers` ran 359,000 inputs without a find.
 
 ## Finds
@@ -51,14 +55,16 @@ queue than the leader does, so the credit would shrink in every interval. In tha
 
 **A call could outlast `Config.Timeout`.** The sender read the clock before it took the call's expiry from its inbox. Found by reading; it now reads the clock afterwards.
 
+**A member on an indirect route missed a queue on its own link,** because it took the other voter's transit for its own. That was also found by reading, and is fixed.
+
 ## Replaced tests
 
 The deleted tests of marks, probes, hedges and local copies lost their mechanism, and their questions about outcomes have new tests. The slow-link cases use loopback
-addresses, so compression does not relieve them. Three tests of `write/admission` are looser, and fail with their former bounds:
+addresses, so compression does not relieve them. The simulator's overload test now demands refusals only without forwarders, and otherwise waits under 1.5 s, which is as strict. Three tests of `write/admission` are looser, and fail with their former bounds:
 
 | Test | Before | Now |
 |---|---|---|
-| The longest wait after a pause of 900 ms, at half of the capacity | Under 950 ms | 1,205 ms |
+| The longest wait after a pause of 900 ms, at half of the capacity | At most 1,000 ms | 1,205 ms |
 | Refusals end after an overload | Within 1 s | Within 2 s |
 | A client with a sixteenth of an overload's appends | 40% are sent | The share of any client, which is 0.4% |
 
@@ -66,6 +72,5 @@ The last is the design: shares are equal, and no longer proportional. The other 
 
 ## Not reached
 
-Separate machines and real overload of the leader's CPUs; memory limits during a stall with compressed blocks; a malformed peer on a socket, beyond the decoders' fuzz targets; Kafka with `acks=0` through a relay.
-Two suspicions from reading were not reproduced, and cost only time. A gateway drops a relay's run if it has already forgotten the run's first block, and resends the rest after a bypass.
-A member on an indirect route takes the other voter's transit for its own, and so misses a queue on its own link.
+Separate machines and real overload of the leader's CPUs; a malformed peer on a socket, beyond the decoders' fuzz targets; Kafka with `acks=0` through a relay.
+One suspicion from reading was not reproduced, and costs only time: a gateway drops a relay's run if it has already forgotten the run's first block, and resends the rest after a bypass.
