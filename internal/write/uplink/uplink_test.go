@@ -158,6 +158,7 @@ func TestShutdownEndsPendingAppendsAsUnknown(t *testing.T) {
 	cluster.voters["a"].pause.Lock()
 	defer cluster.voters["a"].pause.Unlock()
 	result := startAppend(client, "sent")
+	waitUntil(t, "the leader has the append", func() bool { return cluster.voters["a"].copyCount.Load() >= 2 })
 	stopClient()
 	if err := (<-result).err; !errors.Is(err, problem.OutcomeUnknown) {
 		t.Errorf("the pending append returned %v, expected outcome_unknown", err)
