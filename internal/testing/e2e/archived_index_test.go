@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -34,7 +33,7 @@ func (c testCluster) archiveRequestID(requestID string) client.Offset {
 	for _, voter := range c.ListMembers().FilterByRole(service.RoleVoter) {
 		waitUntil(c.t, func() error {
 			stored, err := dedup.ReadCheckpoint(vfs.OS, filepath.Join(voter.DataDirectory, dedup.DirectoryName))
-			if err == nil && stored.LocalStartOffset <= event.Offset(offset) {
+			if err == nil && stored.LocalStartOffset <= offset {
 				c.appendFiller(4)
 				return fmt.Errorf("the local index of %s starts at offset %d, expected it after %d", voter.Name, stored.LocalStartOffset, offset)
 			}
