@@ -59,18 +59,46 @@ That would have needed a second version of each protocol's server. On one thread
 The first rule stepped whenever six appends were unanswered, for up to 8 ms. On 17 machines that raised the p50 at 70,000 appends a second from 13 to 18 ms, because a long path has six unanswered appends at any rate.
 A step now needs two arrivals, and ends at 48.
 
-STEPS_RESULTS
+Thirty gateways took 1,167 appends a second each, which is their share of the tenfold load, on 8 CPUs of a calm machine. The three variants ran in turn, three times:
+
+    scripts/profile-leader 0 30 35000 --producers 450 --readers 0
+
+| Variant | Gateways' µs for an append | p99, ms |
+|---|---|---|
+| A block for each read | 75, 76, 77 | 27, 26, 28 |
+| Steps on a timer | 73, 74, 75 | 49, 36, 38 |
+| Steps, and the thread sleeps | 70, 73, 72 | 23, 25, 27 |
+
+That is 6%, far from the aim of 20 µs. At a latency of 7 ms a step has only two or three appends. A profile is flat: 37% is in system calls, mostly one write for each receipt and two reads for each append, and 7% in the forwarder.
 
 The forwarder keeps only the attempts that are due within 500 ms in its heap. `BenchmarkStep` took 880, 958 and 926 ns for an append before, and 566, 551 and 538 after, alternately on a busy host. It allocates nothing.
 
 ## Results
 
-RESULTS
+The cases of hang-744, 745, 746, 551 and 1001 pass. In that of hang-745, goodput during the burst is the link's capacity.
+`overload-leader` kept 100% of its best goodput of 110,000 a second at twice that load, in one run.
+
+**A refusal costs a gateway more than a wait.** At first a refusal stated half of its wait, and each retry could wait 250 ms longer. Now it states the whole wait, and 500 ms.
+Both ran alternately on 8 CPUs of a calm machine, with `quorlog-chaos run --burst-rate 113000 overload-burst`. No append failed.
+
+| | Goodput, thousands a second | Refusals, thousands | p99, s |
+|---|---|---|---|
+| Before | 82, 107, 103 | 1,007; 51; 19 | 5.1, 2.4, 2.1 |
+| After | 98, 113, 113 | 69, 8, 33 | 2.9, 1.6, 2.3 |
+
+An earlier build failed 130,000 appends at that rate, when 1.9 million refusals saturated its three gateways. Slower gateways probably still do, so hang-160 stays open.
+
+**A gateway without CPU time took itself for a slow link.** It read its replies late, shrank its window, and then refused appends that it had already decoded. The leader therefore states a block's transit too.
+Readers with a backlog also never block, so replies and writes got one turn in 600 ms. Such a reader now yields after each group, and on one thread it waits for the mutex instead of filling the inbox.
+In `overload-gateways`, unknown outcomes were 125,000, 186,000 and 247,000 with the stated transit alone; 114,000, 139,000 and 40,000 with the yield; and 168,000, 4,000 and 0 with both.
+The host withheld a third of the CPU time in those runs, and goodput was 27 to 96% for any variant. The old design had 30 to 61% on a calmer host.
+
+**The cheaper leader was replaced for its own load.** With all voters on one CPU it used 53% of it, under the 70% from which its delays count as its own work. While it limits the credit, a third now counts.
 
 ## Costs, and what remains
 
 - **Shares are equal, not proportional.** In a general overload, a client far above the mean rate waits longer than before, and the others shorter.
 - **A backlog no longer drains strictly oldest first.** In the model, the worst wait after a pause of 900 ms rose from under 1.0 to 1.2 s when the capacity is only twice the load. At 5.7 times it is unchanged.
 - **The code is not smaller.** `admission` has about as many lines as before, and `forward` 500 more, for the records of blocks and the runs of relays.
-- **A gateway without CPU time still loses goodput.** Its queue is in its clients' sockets, where no credit reaches. With two gateways on one CPU at twice their capacity, goodput was 23,000 a second, and 4,600 with v0.3.0, in one run each.
+- **A gateway without CPU time still loses goodput.** Its queue is in its clients' sockets, where no credit reaches.
 - A leader of wire version 3 states no deferrals, so members apply their windows only while it reports congestion.

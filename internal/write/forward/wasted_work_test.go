@@ -67,7 +67,7 @@ func TestAppendsThatWouldExpireAreRefusedOnlyDuringCongestion(t *testing.T) {
 	}
 }
 
-func TestRefusalStatesHalfOfItsWait(t *testing.T) {
+func TestRefusalStatesItsWait(t *testing.T) {
 	h := newConnectedHarness(t)
 	h.setCredit(1)
 	for index := range 20 {
@@ -77,7 +77,7 @@ func TestRefusalStatesHalfOfItsWait(t *testing.T) {
 		h.advanceTime(100 * time.Millisecond)
 		h.answerCopy(h.requireSends("a", strconv.Itoa(index))[0], "")
 	}
-	if h.requireResult("19", problem.Overloaded); h.results["19"].Problem.RetryDelay != 400*time.Millisecond {
-		t.Errorf("the retry delay is %s after a wait of 900ms, expected 400ms", h.results["19"].Problem.RetryDelay)
+	if h.requireResult("19", problem.Overloaded); h.results["19"].Problem.RetryDelay != 900*time.Millisecond {
+		t.Errorf("the retry delay is %s after a wait of 900ms, expected as much", h.results["19"].Problem.RetryDelay)
 	}
 }
