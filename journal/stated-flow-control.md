@@ -50,6 +50,12 @@ In the model, a third of the capacity is normal load, and floods on a tenth of t
 - **After a pause, the replies of a whole window arrive at once.** That looked like a link eight times as fast, and the simulator's goodput fell to 60%. As in BBR, the time over which the bytes were sent bounds their rate.
 - **Members took each other's queue for a longer path,** and so lengthened it in turn, up to 693 ms. A rise now needs a step, four late rounds with almost nothing in flight, or a member without a backlog.
 - **The first appends of a burst meet no queue.** On a path of 800 ms that doubled a full window again and again, and appends of 2 s expired. Such a link now grows only additively for eight rounds after a queue.
+- **A pause filled the window of the busiest member first.** Its held appends then queued behind the newer ones of all others, and waited 1.2 s after a pause of 900 ms. A member without a backlog now goes on at its normal rate, and no wait exceeds 1.0 s.
+
+## Refusals
+
+Judging waits only at an append's turn keeps the queue deep, so refusals went on for 2 s after an overload. A queue that shrinks now refuses nothing for its wait, and they end within 1 s.
+Comparing the growth with the queue's size was wrong: a deep queue would never have refused again. It is compared with the bytes sent, with a margin of an eighth; without one, 70 refusals remained.
 
 ## Steps
 
@@ -98,7 +104,6 @@ The host withheld a third of the CPU time in those runs, and goodput was 27 to 9
 ## Costs, and what remains
 
 - **Shares are equal, not proportional.** In a general overload, a client far above the mean rate waits longer than before, and the others shorter.
-- **A backlog no longer drains strictly oldest first.** In the model, the worst wait after a pause of 900 ms rose from under 1.0 to 1.2 s when the capacity is only twice the load. At 5.7 times it is unchanged.
 - **The code is not smaller.** `admission` has about as many lines as before, and `forward` 500 more, for the records of blocks and the runs of relays.
 - **A gateway without CPU time still loses goodput.** Its queue is in its clients' sockets, where no credit reaches.
 - A leader of wire version 3 states no deferrals, so members apply their windows only while it reports congestion.

@@ -53,7 +53,7 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 	t.Parallel()
 	model := new(leaderModel)
 	model.applyLoad(5*time.Second, 200, 100)
-	model.applyLoad(2*time.Second, 70, 100)
+	model.applyLoad(time.Second, 70, 100)
 	model.refusedCount = 0
 	if model.applyLoad(4*time.Second, 70, 100); model.refusedCount > 0 || model.isCongested() {
 		t.Errorf("the overload continues, with %d refusals", model.refusedCount)
@@ -178,11 +178,11 @@ func TestRisingDelayOfAShortQueueIsNoOverload(t *testing.T) {
 	}
 }
 
-// The windows must not lower the rate at which the leader answers. An append that a window has held back may wait for the whole backlog.
-func TestBacklogOfAPauseDrainsAtTheLeadersRate(t *testing.T) {
+// The windows must not lower the rate at which the leader answers, and no append waits much longer than the pause.
+func TestBacklogOfAPauseDrainsAtTheLeadersRateAndOldestFirst(t *testing.T) {
 	t.Parallel()
 	const pause, submittedPerStep = 900 * time.Millisecond, 70
-	for capacityPerStep, maxExcess := range map[int]time.Duration{140: pause * submittedPerStep / 140, 400: 100 * time.Millisecond} {
+	for _, capacityPerStep := range []int{140, 400} {
 		model := &leaderModel{roundTrip: 5 * time.Millisecond, commitLatency: 10 * time.Millisecond}
 		model.applyLoad(time.Second, submittedPerStep, capacityPerStep)
 		model.isPaused = true
@@ -191,7 +191,7 @@ func TestBacklogOfAPauseDrainsAtTheLeadersRate(t *testing.T) {
 		model.applyLoad(pause*submittedPerStep/time.Duration(capacityPerStep-submittedPerStep)+30*time.Millisecond, submittedPerStep, capacityPerStep)
 		worstWait := model.maxWait
 		model.maxWait = 0
-		if model.applyLoad(time.Second, submittedPerStep, capacityPerStep); worstWait > pause+maxExcess || model.maxWait > 100*time.Millisecond {
+		if model.applyLoad(time.Second, submittedPerStep, capacityPerStep); worstWait > pause+100*time.Millisecond || model.maxWait > 100*time.Millisecond {
 			t.Errorf("at a capacity of %d a step, appends waited %s, and %s after the drain was due", capacityPerStep, worstWait, model.maxWait)
 		}
 	}

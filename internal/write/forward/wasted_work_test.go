@@ -73,8 +73,9 @@ func TestRefusalStatesItsWait(t *testing.T) {
 	for index := range 20 {
 		h.submitAppends(strconv.Itoa(index))
 	}
-	for index := 0; len(h.sends) > 0; index++ {
+	for index := range 9 {
 		h.advanceTime(100 * time.Millisecond)
+		h.submitAppends("next-"+strconv.Itoa(index), "further-"+strconv.Itoa(index))
 		h.answerCopy(h.requireSends("a", strconv.Itoa(index))[0], "")
 	}
 	if h.requireResult("19", problem.Overloaded); h.results["19"].Problem.RetryDelay != 900*time.Millisecond {
