@@ -56,6 +56,7 @@ In the model, a third of the capacity is normal load, and floods on a tenth of t
 
 Judging waits only at an append's turn keeps the queue deep, so refusals went on for 2 s after an overload. A queue that shrinks now refuses nothing for its wait, and they end within 1 s.
 Comparing the growth with the queue's size was wrong: a deep queue would never have refused again. It is compared with the bytes sent, with a margin of an eighth; without one, 70 refusals remained.
+HTTP appends are exempt. With the rule, `http_retries_sustain_overload` collapsed to 254 receipts a second, because their queue stayed just under their clients' unstated timeout.
 
 ## Steps
 

@@ -53,6 +53,7 @@ type Entry[Value any] struct {
 	// The entry is refused from refusalAt, unless a stall excuses its wait.
 	addedAt, refusalAt, deadline clock.Instant
 	stage                        stage
+	isUnnumbered                 bool
 }
 
 // IsQueued reports whether the append awaits a Decision.

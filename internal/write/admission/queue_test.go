@@ -154,3 +154,21 @@ func TestRandomInputsKeepEachSendersOrderAndLeaveNoState(t *testing.T) {
 		}
 	}
 }
+
+func TestShrinkingQueueRefusesOnlyAppendsWithoutAStatedTimeout(t *testing.T) {
+	for attemptNumber, expected := range []Decision{Refuse, Send} {
+		var queue Queue[int]
+		var entries [20]Entry[int]
+		for i := range entries {
+			queue.Add(0, &entries[i], i, Request{ByteCount: 1, AttemptNumber: uint32(attemptNumber), Deadline: clock.Instant(modelTimeout)})
+		}
+		var decision Decision
+		for now := clock.Instant(0); now.Sub(0) <= time.Second; now = now.Add(100 * time.Millisecond) {
+			queue.ObserveReply(now)
+			_, decision = queue.TakeNext(now)
+		}
+		if decision != expected {
+			t.Errorf("attempt %d got decision %d after 1s, expected %d", attemptNumber, decision, expected)
+		}
+	}
+}
