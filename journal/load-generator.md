@@ -84,14 +84,25 @@ At 350,000 appends a second the generator sent 170 ms late, and on separate mach
 The guess that payloads or the record cost much was wrong. Three things outside that profile explain the rest:
 
 - **Eight shards were the limit,** which at 22 µs is 360,000 a second. There are now up to 16.
-- **Below that, shards mostly woke up.** Each stepped every 100 µs for about one append. Now one serves 20,000 a second instead of 12,000, and steps every 100 µs to 1 ms, for about eight appends.
-  That time counts as latency: 0.35 ms instead of 0.1 at peak load.
+- **Below that, shards mostly woke up.** Each stepped every 100 µs for about one append. A step now waits for about three, for up to 1 ms. That time counts as latency: 0.33 ms at peak load.
 - **Every generator decoded the whole log.** Twelve of them each decompress twelve events for each of their own appends, which is 16 µs (derived).
   A reader now only hashes a whole batch, and the read-back supplies the digest of the batch with that hash. A batch that differs in any byte finds none, and fails the check.
 
 All connections also use `sendto` and `recvfrom` now, because the file layer above them took 3% of the profile.
 With 25,000 a second on 750 connections to v0.3.0, alternating on six CPUs of a busy machine, an append took 51.5, 46.0 and 50.6 µs before, and 40.6, 39.8 and 37.9 after.
-Context switches fell from 0.24-0.31 to 0.16-0.18. The changes were not timed apart.
+That build also had fewer shards, one for each 20,000 appends a second, which was a mistake: at peak load they sent 5 ms late, and raised the reported p99.
+The shards and their steps alone, on 32 cores with TLS and 9,000 connections, for 3 s each. The first of the three runs waited 21 s for its host.
+
+| Load | Shards, and their step | Generator's cores | p99 of its send delay, ms |
+|---|---|---|---|
+| 70,000 a second, 600 gateways | 6 and 100 µs, as before; measured twice in each run | 3.4 to 3.7 | 1.1 to 1.9 |
+| | 4 and 350 µs | 2.9, 2.9, 2.7 | **5.3, 7.9, 4.8** |
+| | 7 and 133 µs | 4.0, 3.8, 3.8 | 1.3, 0.9, 1.5 |
+| | 7 and 333 µs (kept) | 3.4, 3.4, 3.2 | 1.5, 0.9, 1.6 |
+| 350,000 a second, 16 gateways | 8 and 175 µs, as before | 7.9, 7.6, 7.7 | **16, 20, 14** |
+| | 16 and 290 µs. The kept rule gives them 730 µs, which was not measured. | 9.0, 8.9, 8.9 | 5.2, 3.7, 3.6 |
+
+So the generator is no longer the limit at 350,000 a second, but it is hardly cheaper on one machine. It still takes 25 µs for each append there, mostly in the kernel.
 
 ## Checks that could not fail
 

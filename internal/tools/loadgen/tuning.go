@@ -58,7 +58,7 @@ const (
 	// arrive before the original commits and some long after.
 	minDuplicateDelay   = 100 * time.Microsecond
 	duplicateDelayRatio = 10_000
-	// ratePerShard, minProducersPerShard and maxShardCount decide the number of shards. One can send about 60,000 appends a second.
+	// ratePerShard, minProducersPerShard and maxShardCount decide the number of shards. A busier one sends late at peak load.
 	ratePerShard         = 10_000
 	minProducersPerShard = 8
 	maxShardCount        = 16
@@ -69,7 +69,7 @@ const (
 	// minStepInterval and maxStepInterval let one wake-up send several appends. The second applies from a shard's maxStepIntervalRate.
 	minStepInterval     = 100 * time.Microsecond
 	maxStepInterval     = time.Millisecond
-	maxStepIntervalRate = 75_000
+	maxStepIntervalRate = 30_000
 	// maxSleep bounds the delay of a retry that is scheduled while the shard sleeps.
 	maxSleep = 5 * time.Millisecond
 	// sendDelayPeriod samples the send delays, to save memory.
