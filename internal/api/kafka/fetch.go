@@ -83,7 +83,7 @@ func (c *connection) checkFetch(received *request, requested kmsg.FetchRequestTo
 	if requested.FetchOffset < 0 {
 		return kerr.OffsetOutOfRange
 	}
-	return c.checkPosition(received, event.Offset(requested.FetchOffset))
+	return cmp.Or(c.checkPosition(received, event.Offset(requested.FetchOffset)), c.checkHandover())
 }
 
 // answerFetch gives each partition one batch at most. Only the response's first batch may exceed query.maxBytes.

@@ -102,6 +102,10 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 		if !errors.Is(err, errRepeatedPartition) {
 			pending.err = cmp.Or(pending.err, c.joinRun(pending))
 		}
+		// A producer without idempotence may not retry, so it stays until the connection closes.
+		if pending.err == nil && pending.batch.Header.ProducerID >= 0 && !pending.omitsAnswer {
+			pending.err = c.checkHandover()
+		}
 	}
 	body.batches = nil
 	c.locateBatches(ctx, received, batches)

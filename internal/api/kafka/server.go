@@ -52,6 +52,7 @@ type server struct {
 	pauses            pauseDetector
 	iteratorWarning   sync.Once
 	connectionCount   atomic.Uint32
+	isHandingOver     atomic.Bool
 	topicList         *topicList
 	savedTimeSearches *lru.Cache[timeSearchKey, timeSearchProgress]
 	bypassVerdicts    *lru.Cache[routingKey, bypassVerdict]
@@ -78,6 +79,7 @@ func newServer(config Config) *server {
 		Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned, Logger: config.Logger,
 	})
 	s.metrics = config.Registry.RegisterKafka(s.coordinator)
+	config.Backend.Drain.Subscribe(s.startHandover)
 	return s
 }
 

@@ -132,6 +132,8 @@ const (
 	gatewaysPerClient = 2
 	// handoverDuration lets the other members learn that a client has another gateway.
 	handoverDuration = 3 * time.Second
+	// drainHandoverDelay lets the other members learn of a drain, so that their metadata sends no client back.
+	drainHandoverDelay = time.Second
 	// minPauseDuration is below the second of silence after which the other members send a gateway's clients elsewhere.
 	minPauseDuration   = 750 * time.Millisecond
 	pauseProbeInterval = minPauseDuration / 3
