@@ -1,5 +1,7 @@
 package swim
 
+import "github.com/quorlog/quorlog/internal/base/service"
+
 // source is where a record came from, which decides how far a death verdict is trusted.
 type source uint8
 
@@ -16,16 +18,31 @@ const (
 func (n *Node) mergeGossip(r record) {
 	known := n.findPeer(r.Name)
 	wasLive := known != nil && known.state.isLive() && known.processID == r.processID && known.Zone == r.Zone
+	isPlannedRestart := known != nil && known.isPlannedRestart(&r)
 	switch m := n.mergeRecord(r, sourceGossip); {
 	case m == nil:
+	case isPlannedRestart:
+		// A rolling restart would otherwise keep every member gossiping at the full rate, and pulling what is in transit.
+		n.queue.pushThrottled(m)
+		if n.now >= n.churnEnd {
+			n.nextExchange = max(n.nextExchange, n.now)
+		}
+		n.churnEnd, m.isRestarted = n.now.Add(restartChurnDuration), m.state == stateAlive
 	case wasLive && m.state.isLive() && !m.awaitsRefusal():
 		// Suspicions and refutations change no route. Those of a few starved members would
 		// otherwise keep every member gossiping at the full rate, which starves them further.
 		n.queue.pushThrottled(m)
-		n.churnEnd = n.now.Add(churnDuration)
+		n.churnEnd = max(n.churnEnd, n.now.Add(churnDuration))
 	default:
 		n.queue.push(m)
 	}
+}
+
+// isPlannedRestart reports whether next is a gateway's exit, its return after that, or the zone of the returned process.
+// No member waits for those.
+func (m *member) isPlannedRestart(next *record) bool {
+	isZoneAnnouncement := m.isRestarted && m.processID == next.processID && m.Zone != next.Zone
+	return m.Role == service.RoleGateway && (next.state == stateLeft || next.state == stateAlive && (m.state == stateLeft || isZoneAnnouncement))
 }
 
 // mergeRecord applies r, and returns the peer if its record has a change to gossip, or nil.

@@ -237,7 +237,7 @@ func (n *Node) runRound() {
 	if n.queue.hasUnsent {
 		n.sendGossip()
 	}
-	if n.reports.hasNews {
+	if n.reports.hasNews && n.now >= n.reports.nextNewsTime {
 		n.sendReports()
 	}
 	if n.areRingsStale {

@@ -104,10 +104,10 @@ func (n *Node) mergePacket(p *packet) *member {
 }
 
 // mergeSender applies the record that a process sent about itself. hasJoined is true if it was
-// unknown or departed, and is now live.
+// unknown or departed, and is now live. A gateway after a planned restart has only what it pulled from a seed, and does not count.
 func (n *Node) mergeSender(r record) (sender *member, hasJoined bool) {
 	known := n.findPeer(r.Name)
-	wasLive := known != nil && known.state.isLive()
+	wasLive := known != nil && (known.state.isLive() || known.isPlannedRestart(&r))
 	n.mergeGossip(r)
 	sender = n.findPeer(r.Name)
 	return sender, !wasLive && sender != nil && sender.state.isLive()

@@ -72,6 +72,8 @@ type reportTable struct {
 	reports []storedReport
 	// hasNews is true if an unsent report starts or ends an impairment. Renewals wait for a tick.
 	hasNews bool
+	// nextNewsTime spaces the packets that have room left, so that the reports of many draining members share them.
+	nextNewsTime clock.Instant
 }
 
 func (t *reportTable) findReport(r *report) (index int, isKnown bool) {
@@ -168,6 +170,9 @@ func (n *Node) sendReports() {
 		builder.packet.reports, stored.isUnsent = append(builder.packet.reports, stored.report), false
 	}
 	if len(builder.packet.reports) > 0 {
+		if !n.reports.hasNews {
+			n.reports.nextNewsTime = n.now.Add(gossipRepeatDelay)
+		}
 		n.multicastPacket(append(n.livePeers.sampleMembers(n.random, gossipFanout, n.successor), n.successor), builder.packet)
 	}
 }

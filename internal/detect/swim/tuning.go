@@ -169,6 +169,8 @@ const (
 	// members would cause exchanges without end. Meanwhile the interval is churnExchangeDelay longer.
 	churnDuration      = 500 * time.Millisecond
 	churnExchangeDelay = 4 * time.Second
+	// restartChurnDuration is churnDuration for the records of a planned restart.
+	restartChurnDuration = time.Second
 	// maxReplyBytes is the length at which a reply ends. It holds maxMembers typical records.
 	maxReplyBytes = 6 << 20
 	// maxForwardedRecords is the most changes from one exchange that are gossiped. More mean

@@ -29,6 +29,8 @@ type member struct {
 	listedState state
 	// hasDigestMismatch is true if the member's last heartbeat or ack had another view digest.
 	hasDigestMismatch bool
+	// isRestarted is true if the last record of a planned restart was that of a new process.
+	isRestarted bool
 	// remainingGossipRounds is meaningful while queueElement is set.
 	remainingGossipRounds uint8
 }
