@@ -66,23 +66,31 @@ func (c *connection) serveRequests() error {
 		if err != nil {
 			return err
 		}
-		// Other requests may wait for memory, for the client or for earlier queries.
-		if frame.Kind != clientproto.KindAppend && frame.Kind != clientproto.KindPing || c.conn.Grant().MayBlock() {
-			c.conn.ReleaseReadSlot()
-		}
-		hasBufferedRequest := c.conn.HasBufferedFrame()
-		c.hasBufferedRequest.Store(hasBufferedRequest)
-		switch {
-		case c.refuseIfStale(frame):
-		case frame.Kind == clientproto.KindAppend:
-			c.collectAppend(frame)
-		default:
-			c.submitAppends()
-			c.handleFrame(frame)
-		}
-		if !hasBufferedRequest {
-			c.submitAppends()
-		}
+		c.serveFrame(frame)
+	}
+}
+
+// serveFrame keeps its variables out of the stack frames of an idle connection. The garbage collector
+// halves a stack of 8 KiB only if those take less than about 1,200 bytes.
+//
+//go:noinline
+func (c *connection) serveFrame(frame transport.Frame) {
+	// Other requests may wait for memory, for the client or for earlier queries.
+	if frame.Kind != clientproto.KindAppend && frame.Kind != clientproto.KindPing || c.conn.Grant().MayBlock() {
+		c.conn.ReleaseReadSlot()
+	}
+	hasBufferedRequest := c.conn.HasBufferedFrame()
+	c.hasBufferedRequest.Store(hasBufferedRequest)
+	switch {
+	case c.refuseIfStale(frame):
+	case frame.Kind == clientproto.KindAppend:
+		c.collectAppend(frame)
+	default:
+		c.submitAppends()
+		c.handleFrame(frame)
+	}
+	if !hasBufferedRequest {
+		c.submitAppends()
 	}
 }
 

@@ -66,22 +66,13 @@ func (c *Conn) Receive() (Frame, error) {
 	for {
 		length := getFrameLength(r.pending)
 		if payloadLength := length - frameHeaderBytes; payloadLength > r.payloadLimit {
-			return Frame{}, fmt.Errorf("%w: payload has %d bytes and the limit is %d", ErrMalformedFrame, payloadLength, r.payloadLimit)
+			return Frame{}, r.newLimitError(payloadLength)
 		}
 		if len(r.pending) >= length {
 			if hasFrameDeadline {
 				c.SetReceiveDeadline(r.deadline)
 			}
-			encoded := r.pending[:length]
-			if r.pending = r.pending[length:]; len(r.pending) == 0 {
-				r.pending = nil
-			}
-			if r.remainingCopiedBytes.Load() > 0 {
-				if r.remainingCopiedBytes.Add(-int64(length)); r.allocatedBytes > length {
-					encoded = slices.Clone(encoded)
-				}
-			}
-			return parseFrame(encoded)
+			return parseFrame(r.takePending(length))
 		}
 		if len(r.pending) > 0 && !r.reserveMemory(length) {
 			return Frame{}, budget.ErrMemoryExhausted
@@ -97,6 +88,26 @@ func (c *Conn) Receive() (Frame, error) {
 			return Frame{}, err
 		}
 	}
+}
+
+// newLimitError keeps its arguments out of the stack frame of Receive, in which idle connections wait.
+//
+//go:noinline
+func (r *receiver) newLimitError(payloadLength int) error {
+	return fmt.Errorf("%w: payload has %d bytes and the limit is %d", ErrMalformedFrame, payloadLength, r.payloadLimit)
+}
+
+func (r *receiver) takePending(length int) (encoded []byte) {
+	encoded = r.pending[:length]
+	if r.pending = r.pending[length:]; len(r.pending) == 0 {
+		r.pending = nil
+	}
+	if r.remainingCopiedBytes.Load() > 0 {
+		if r.remainingCopiedBytes.Add(-int64(length)); r.allocatedBytes > length {
+			encoded = slices.Clone(encoded)
+		}
+	}
+	return encoded
 }
 
 // reserveMemory covers the incomplete frame of frameLength bytes. A small one is first copied out

@@ -69,29 +69,33 @@ func (a *acceptedSocket) serveConn(ctx context.Context, admission *admission, ha
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.SetReceiveDeadline(time.Now().Add(handshakeTimeout))
-	handshakeError := admission.admitPeer(conn)
-	conn.SetReceiveDeadline(time.Time{})
-	if handshakeError != nil && conn.rejectHTTPRequest(handshakeError) {
-		return
-	}
-	if rejection := findRejection(handshakeError); rejection != nil {
-		conn.sendRejection(rejection)
+	if !a.runHandshake(conn, admission) {
 		return
 	}
 	if conn.grant != nil {
 		defer context.AfterFunc(conn.grant.Context(), conn.Abort)()
 	}
-	if conn.peer.Channel != ChannelClient && conn.peer.Role != RoleClient {
-		a.descriptor.Release()
-	} else if !a.mayServeClient {
-		return
-	}
-	// A mismatched peer also gets the reply, from which it reports the version or cluster mismatch.
-	if conn.sendHello(admission.identity, conn.peer.Channel, "") != nil || handshakeError != nil {
-		return
-	}
 	if handler := handlers[conn.peer.Channel]; handler != nil {
 		handler(conn)
 	}
+}
+
+func (a *acceptedSocket) runHandshake(conn *Conn, admission *admission) (isAdmitted bool) {
+	conn.SetReceiveDeadline(time.Now().Add(handshakeTimeout))
+	handshakeError := admission.admitPeer(conn)
+	conn.SetReceiveDeadline(time.Time{})
+	if handshakeError != nil && conn.rejectHTTPRequest(handshakeError) {
+		return false
+	}
+	if rejection := findRejection(handshakeError); rejection != nil {
+		conn.sendRejection(rejection)
+		return false
+	}
+	if conn.peer.Channel != ChannelClient && conn.peer.Role != RoleClient {
+		a.descriptor.Release()
+	} else if !a.mayServeClient {
+		return false
+	}
+	// A mismatched peer also gets the reply, from which it reports the version or cluster mismatch.
+	return conn.sendHello(admission.identity, conn.peer.Channel, "") == nil && handshakeError == nil
 }
