@@ -28,16 +28,16 @@ func TestRollingRestartOfAQuarterIsCheap(t *testing.T) {
 			t.Errorf("%s: expected at most %.1f packets and %d exchanges", name, maxPacketRate, maxExchangeCount)
 		}
 	}
-	runStage("drain", 1000, 100000, func(p *process) {
+	runStage("drain", 25, 0, func(p *process) {
 		w.deliverInput(p, func() { p.ReportImpairment(w.now, p.self.Name, service.ImpairmentDraining, "it is about to stop") })
 	}, func() bool {
 		return !slices.ContainsFunc(w.processes, func(p *process) bool { return len(p.ListImpairedNames(service.ImpairmentDraining)) < len(group) })
 	})
-	runStage("leave", 1000, 100000, func(p *process) {
+	runStage("leave", 21, len(group), func(p *process) {
 		w.sendPackets(p, p.Leave())
 		w.killProcess(p)
 	}, w.isConverged)
-	runStage("start", 1000, 100000, func(p *process) {
+	runStage("start", 22, 12*len(group), func(p *process) {
 		started := w.startProcess(p.self.Profile)
 		w.scheduleInput(started, 100*time.Millisecond, func() { started.AnnounceZone("west") })
 	}, w.isConverged)
