@@ -99,11 +99,12 @@ func (n *Node) hasFailedSubjects() bool {
 	const minDelay = 2 * roundInterval
 	hasFailure, count := false, 0
 	for _, s := range n.subjects {
-		isExpected := s.hasHeartbeat && !n.isLagging(s.member)
 		isUnanswered := n.isAccusing(s.member) ||
 			slices.ContainsFunc(n.probes, func(p *probe) bool { return p.target == s.member && n.now.Sub(p.startedAt) >= minDelay })
+		isOverdue := n.now.Sub(s.silenceStart) >= tickInterval+minDelay
+		isExpected := (isUnanswered || isOverdue) && s.hasHeartbeat && !n.isLagging(s.member) // The last searches the reports.
 		hasFailed := s.member.countSuspicionReports(reasonConnectionRefused) > 0 || isExpected && isUnanswered
-		if hasFailed || isExpected && n.now.Sub(s.silenceStart) >= tickInterval+minDelay {
+		if hasFailed || isExpected && isOverdue {
 			hasFailure, count = hasFailure || hasFailed, count+1
 		}
 	}
