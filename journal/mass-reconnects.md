@@ -1,0 +1,66 @@
+# What mass reconnects cost
+
+## The problem
+
+At peak load on one machine, `zone-vanishes` added seconds to the worst wait, and `rolling-restart-all` did not finish ([zones](zones.md#measurements)). We suspected the clients' TLS handshakes.
+
+## The profile
+
+`perf record -a -g` during single runs of `quorlog-chaos run --peak --secure --heal-without-load SCENARIO` at 3f951580, on 32 cores. A sample counts for the first
+package on its stack in a fixed order. Cells are the cores of all gateways, in the 3 s before the fault and then during it.
+
+| | `zone-vanishes`, 4 s | `rolling-restart-all`, 16 s | `reconnect-storm`, 10 s |
+|---|---|---|---|
+| All, of the gateways' CPUs | 15, then 16, of 16 | 15, then 16, of 16 | 12, then 13, of 13 |
+| Appends, with Go's scheduler | 12.8, then 9.0 | 13.3, then 7.8 | 9.9, then 5.2 |
+| Gossip | 0.4, then **3.5** | 0.3, then **3.2** | 0.3, then 0.4 |
+| TLS handshakes, accepts and dials | 0.1, then 0.7 | 0.1, then 1.8 | 0.6, then **3.6** |
+| Garbage collection and the monitor thread | 0.8, then 1.5 | 0.7, then 2.2 | 0.5, then 2.3 |
+| Member lists for clients | 0.1 | 0.1 | Under 0.1 |
+| The generators' handshakes and dials | 0.7 | 1.2 | 4.8 |
+| CPU seconds that the host withheld in the run | 54 | 59 | 6 |
+
+- **The gateways have no spare CPU before the fault.** The p99 without a fault was 146 and 173 ms. Any further work therefore becomes a backlog.
+- Our suspicion was wrong for two of the three. Gossip costs two to five times as much as handshakes there. History checks did not show among the 20 largest functions.
+- Voters and followers used no more CPU time than before the fault.
+
+`zone-vanishes` added 1,415 ms, and 1,529 ms with the changes below, which do not concern it. It made about 8,000 dials for 3,300 moves, and no append failed.
+Its gossip is the [census](gossip-mass-failure.md#the-census-delayed-the-appends), which was not changed.
+
+## Gossip of planned restarts
+
+Every drain, exit and return was urgent news. Each member therefore sent gossip in every round, and pulled state over a new TLS connection because its view differed by what was in transit.
+No member waits for a gateway's exit or return, so those records now share packets that are 150 ms apart, and delay pulls as suspicions do. Reports share packets too. A single event still leaves at once.
+
+`TestRollingRestartOfAQuarterIsCheap` with 635 members, in virtual time. Each stage spreads 158 gateways over 2 s, and is counted for 4 s.
+
+| Stage | Packets for each member and second | State exchanges | All views agree, after the last event |
+|---|---|---|---|
+| Drain | 56.5, now 22.4 | 0 | 0.14 s, now 0.66 s |
+| Exit | 38.3, now 21.0 | 469, now 4 | 0.5 s, now 1.5 s |
+| Start | 42.3, now 29.3 | 2,524, now 1,608, of which 790 are with seeds | 1.3 s, now 1.7 s |
+
+At peak load a group took 12.8 and 13.9 s before, and 9.3 to 10.0 s after. That is one run each, with 59 and 14 withheld CPU seconds, so it proves no gain.
+Both were interrupted after about 45 s of load, the second after all gateways and followers had restarted. Gossip still took 3.2 cores.
+In the test's profile, recomputing the rings is a sixth of the time, and decoding and merging records a third.
+
+## Handshakes
+
+A member now checks whether the peer has closed the connection before it computes the key exchange. The gain was not measured by itself.
+
+**`reconnect-storm` still fails at peak load.** With that check, 3,710 appends failed, the backlog was 6.4 s, and connected Go clients waited for up to 11.4 s. The run before it had failed appends too,
+and was interrupted before its figures. There was no election or false death. The machine was full: the storm's generators took 8 cores, and the peak load's own generator fell from 5 cores to 2.
+
+## An idle connection
+
+With 5,000 TLS connections at a gateway, each held 8.2 KiB of stack and 7.3 KiB of live heap, and added about 24 KiB to the resident size.
+The collector halves a stack only if its frames and an 800-byte reserve fit in a quarter. The waiting frames took about 2,000 bytes, mostly for variables of other paths.
+With those in functions of their own, a stack is 4.2 KiB after a collection, and a connection holds 11.6 KiB instead of 15.5. The resident size, one run each, was 20 to 23 KiB instead of 24,
+because it includes the collector's headroom and memory that the runtime has yet to return. **The aim of half is missed.**
+
+Half of the heap is inside `crypto/tls`. The next step is a connection without a goroutine, which needs a poller of our own and resumable handlers. It was not built.
+
+## Kafka clients of a draining gateway
+
+They load metadata only after an error, so they stayed until the port closed. A second after its announcement, a gateway whose metadata names another answers
+`NOT_LEADER_OR_FOLLOWER` to fetches and idempotent batches. Other producers get no such error, because some never retry, and one with `acks=0` would lose its records.
