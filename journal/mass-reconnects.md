@@ -46,9 +46,9 @@ In the test's profile, recomputing the rings is a sixth of the time, and decodin
 
 ## Handshakes
 
-A member now checks whether the peer has closed the connection before it computes the key exchange. The gain was not measured by itself.
+The runs after the changes also skipped the key exchange for a peer that had closed its connection. That showed no gain, and was removed again.
 
-**`reconnect-storm` still fails at peak load.** With that check, 3,710 appends failed, the backlog was 6.4 s, and connected Go clients waited for up to 11.4 s. The run before it had failed appends too,
+**`reconnect-storm` still fails at peak load.** In one run, 3,710 appends failed, the backlog was 6.4 s, and connected Go clients waited for up to 11.4 s. The run before it had failed appends too,
 and was interrupted before its figures. There was no election or false death. The machine was full: the storm's generators took 8 cores, and the peak load's own generator fell from 5 cores to 2.
 
 ## An idle connection

@@ -83,9 +83,6 @@ func (a *admission) acceptTLS(conn *Conn) error {
 			}
 		}
 		err := socket.acquireSlot(a.gates[role])
-		if err == nil && conn.hasPeerClosed() {
-			err = errAbandonedHello
-		}
 		if err == nil && role == RoleClient {
 			err = a.shedder.checkHello(clock.Now(), conn.getReceiveIdleTime())
 		}

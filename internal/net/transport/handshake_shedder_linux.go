@@ -20,9 +20,6 @@ const (
 
 var errLateHello = errors.New("the member's CPU is saturated, and the TLS handshake has waited too long")
 
-// errAbandonedHello saves the key exchange for a dialer that has timed out, or has connected to another member meanwhile.
-var errAbandonedHello = errors.New("the peer closed the connection while its TLS handshake waited")
-
 // handshakeShedder refuses clients' handshakes before their key exchange while the process is behind.
 type handshakeShedder struct {
 	mutex sync.Mutex
@@ -48,9 +45,4 @@ func (s *handshakeShedder) checkHello(now clock.Instant, age time.Duration) erro
 func (c *Conn) getReceiveIdleTime() (idleTime time.Duration) {
 	_ = c.raw.Control(func(descriptor uintptr) { idleTime = rawsocket.GetReceiveIdleTime(descriptor) })
 	return idleTime
-}
-
-func (c *Conn) hasPeerClosed() (hasClosed bool) {
-	_ = c.raw.Control(func(descriptor uintptr) { hasClosed = rawsocket.HasPeerClosed(descriptor) })
-	return hasClosed
 }
