@@ -31,7 +31,7 @@ const (
 	minBulkBytes = 64 << 10
 	// minLinkBytesPerSecond is the slowest link to the leader on which a connection's appends meet their deadlines.
 	minLinkBytesPerSecond = 100_000
-	// maxAppendTimeout bounds how long the leader must remember a new epoch to refuse what a paused gateway holds of an earlier one.
+	// maxAppendTimeout bounds how long a paused gateway can hold a batch that its producer has given up.
 	maxAppendTimeout = 4 * service.DefaultTimeout
 )
 

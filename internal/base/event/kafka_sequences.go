@@ -1,6 +1,7 @@
 package event
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,6 +29,12 @@ type KafkaSequences struct {
 
 // IsFirstOfEpoch is true for a batch without a predecessor.
 func (s KafkaSequences) IsFirstOfEpoch() bool { return s.First%(1<<kafkaSequenceBits) == 0 }
+
+// GetEpochStart returns the First of the first batch of this batch's epoch.
+func (s KafkaSequences) GetEpochStart() int64 { return s.End >> kafkaSequenceBits << kafkaSequenceBits }
+
+// GetKafkaEpochStart returns the KafkaSequences.First of the first batch of epoch.
+func GetKafkaEpochStart(epoch int16) int64 { return int64(epoch) << kafkaSequenceBits }
 
 // IsFencedBy reports whether end, the End of a batch with the same ProducerKey, is in a later epoch.
 func (s KafkaSequences) IsFencedBy(end int64) bool {
@@ -65,11 +72,17 @@ func ParseKafkaEpoch(after string) (_ KafkaSequences, isEpoch bool) {
 	return parseKafkaProducer(fields[:len(fields)-1])
 }
 
+// GetKafkaProducerName returns PRODUCER_ID[/TOPIC_HASH-PARTITION] of a text that ParseKafkaSequences or ParseKafkaEpoch accepts.
+func GetKafkaProducerName(text string) string {
+	fields := strings.Split(text[len(KafkaBatchIDPrefix):strings.LastIndexByte(text, '/')], "/")
+	return strings.Join(slices.Delete(fields, 1, 2), "/")
+}
+
 // parseKafkaProducer takes the fields before LAST_SEQUENCE.
 func parseKafkaProducer(fields string) (epochStart KafkaSequences, isValid bool) {
 	producerID, afterID, _ := strings.Cut(fields, "/")
 	epochText, partition, _ := strings.Cut(afterID, "/")
 	epoch, err := strconv.ParseUint(epochText, 10, kafkaEpochBits)
-	start := int64(epoch << kafkaSequenceBits)
+	start := GetKafkaEpochStart(int16(epoch))
 	return KafkaSequences{ProducerKey: xxh3.HashStringSeed(partition, xxh3.HashString(producerID)), First: start, End: start}, err == nil
 }

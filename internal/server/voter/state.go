@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -40,6 +42,12 @@ func (t *tieredLog) fetchSnapshot(ctx context.Context) (*logstate.Machine, error
 		return nil, cmp.Or(err, fmt.Errorf("the archive's checkpoint at batch %d is of another log", committed.Index))
 	}
 	return archived, nil
+}
+
+// findKafkaEpoch is sequencer.Sequencer.FindKafkaEpoch.
+func (c *consensus) findKafkaEpoch(producerName string) (epoch int16, appliedIndex event.Index) {
+	entry, applied := c.state.GetWithPosition(kafkastate.GetProducerEntryKey(producerName))
+	return kafkastate.GetProducerEpoch(entry), applied.Index
 }
 
 // CallState implements logstate.Caller.

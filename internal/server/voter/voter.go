@@ -210,6 +210,7 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		Log:          c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		EstimateLatestTime: c.wallClocks.estimateLatestTime,
 		FindPartitionCount: func(topic string) int { return c.state.FindPartitionCount(topic) },
+		FindKafkaEpoch:     c.findKafkaEpoch,
 		ConfirmCommit:      leaderService{consensus: c}.ConfirmCommit,
 		GetAppendRefusal:   c.tieredLog.getAppendRefusal,
 	})

@@ -95,6 +95,14 @@ func (r *Replica) Get(key string) (service.StateEntry, bool) {
 	return r.machine.Get(key)
 }
 
+// GetWithPosition returns the entry of key or the zero value, with the log position that it reflects.
+func (r *Replica) GetWithPosition(key string) (service.StateEntry, event.LogPosition) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entry, _ := r.machine.Get(key)
+	return entry, r.machine.LogPosition()
+}
+
 // GetFeatureLevel is Machine.FeatureLevel, with the log position that it reflects.
 func (r *Replica) GetFeatureLevel() (wire.FeatureLevel, event.LogPosition) {
 	r.mutex.Lock()

@@ -3,7 +3,7 @@ import signal
 import subprocess
 
 from harness import (IS_CONTROL, NATIVE_PORT, drop_packets, expect, poll_until, require, run_required, signal_members, start_process,
-                     stop_dropping_packets, wait_until)
+                     stop_dropping_packets, stop_members, wait_until)
 from lib_group import CONFLUENT_PYTHON
 from lib_kafka import create_cluster, create_topic, find_client_id, read_lines, read_topic
 
@@ -32,7 +32,7 @@ def count_answers(gateway):
     return sum(int(line.split()[-1]) for line in gateway.send_request("/metrics")[1].splitlines() if line.startswith(b"quorlog_appends_total"))
 
 
-def check_old_epoch_is_fenced(has_request_ids):
+def check_old_epoch_is_fenced(has_request_ids, changes_leader=False):
     cluster = create_cluster(gateway_count=2).start_until_ready()
     create_topic(cluster, "scans", 1)
     paused = cluster.gateways[0]
@@ -55,6 +55,9 @@ def check_old_epoch_is_fenced(has_request_ids):
     signal_members([paused], signal.SIGSTOP)
     wait_until(lambda: read_lines("producer.log", "result abandoned "), "the timeout of the large batch")
     send_until_acknowledged("later")
+    if changes_leader:
+        stop_members([cluster.find_leader()])
+        cluster.find_leader()
     stop_dropping_packets()
     signal_members([paused], signal.SIGKILL if IS_CONTROL else signal.SIGCONT)
     if not IS_CONTROL:

@@ -8,9 +8,11 @@ import (
 // A Kafka batch's request ID has only its last sequence, so a batch that reuses the sequences of
 // a stored one with another length is no duplicate. Only the leader sees both in the log's order.
 // The same holds for a batch of an old epoch that a gateway has delayed after its own check of the epoch.
+// Gateways commit each epoch to the replicated state before its first append, so that has the epochs of earlier terms.
 
 var (
 	errEpochFenced         = problem.Errorf(problem.PredecessorMissing, "this Kafka producer has continued with a later epoch")
+	errEpochsUnknown       = problem.Errorf(problem.Overloaded, "the new leader has not yet loaded the epochs of Kafka producers; retry later")
 	errOverlapsCommitted   = problem.Errorf(problem.RequestIDConflict, "a stored batch of this Kafka producer has some of this batch's sequences")
 	errOverlapsUncommitted = problem.Errorf(problem.PredecessorMissing, "an uncommitted batch of this Kafka producer has some of this batch's sequences; retry later")
 )
@@ -19,6 +21,8 @@ var (
 type orderedSequences struct {
 	end   int64
 	index event.Index
+	// hasStoredEpoch means that end is at least the start of the epoch that Sequencer.FindKafkaEpoch has returned.
+	hasStoredEpoch bool
 }
 
 func isKafkaEpoch(after string) bool {
@@ -29,14 +33,23 @@ func isKafkaEpoch(after string) bool {
 // claimKafkaSequences returns the refusal of an append that is about to be ordered, or else records its sequences.
 // The index has all batches of earlier terms by then; see IsWaitingForIndex.
 func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
-	sequences, isBatch := event.ParseKafkaSequences(request.RequestID, request.EventCount)
+	source := request.RequestID
+	sequences, isBatch := event.ParseKafkaSequences(source, request.EventCount)
 	if !isBatch {
 		var isEpoch bool
-		if sequences, isEpoch = event.ParseKafkaEpoch(request.After); !isEpoch {
+		source = request.After
+		if sequences, isEpoch = event.ParseKafkaEpoch(source); !isEpoch {
 			return nil
 		}
 	}
 	ordered := s.kafkaSequences.Get(sequences.ProducerKey)
+	if !ordered.hasStoredEpoch && s.FindKafkaEpoch != nil {
+		epoch, appliedIndex := s.FindKafkaEpoch(event.GetKafkaProducerName(source))
+		if appliedIndex < s.termStartIndex {
+			return errEpochsUnknown
+		}
+		ordered = orderedSequences{end: event.GetKafkaEpochStart(epoch), hasStoredEpoch: true}
+	}
 	lastEnd := ordered.end
 	if s.GetIndexedSequenceEnd != nil {
 		lastEnd = max(lastEnd, s.GetIndexedSequenceEnd(sequences.ProducerKey))
@@ -44,19 +57,16 @@ func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
 	switch {
 	case sequences.IsFencedBy(lastEnd):
 		return errEpochFenced
-	case !isBatch:
-		// A record with its own request ID states only its epoch.
-		if sequences.End <= lastEnd {
-			return nil
-		}
-	case request.After == "" && !sequences.IsFirstOfEpoch():
-		// The batch follows one whose records have their own request IDs, and their sequences may be reused.
-		return nil
+	case !isBatch, request.After == "" && !sequences.IsFirstOfEpoch():
+		// Records with their own request IDs, and the batch that follows them, claim only their epoch. Their sequences may be reused.
+		ordered.end = max(ordered.end, sequences.GetEpochStart())
 	case sequences.First < ordered.end && ordered.index > s.commitIndex:
 		return errOverlapsUncommitted
 	case sequences.First < lastEnd:
 		return errOverlapsCommitted
+	default:
+		ordered.end, ordered.index = sequences.End, s.lastIndex+1
 	}
-	s.kafkaSequences.Set(sequences.ProducerKey, orderedSequences{end: sequences.End, index: s.lastIndex + 1})
+	s.kafkaSequences.Set(sequences.ProducerKey, ordered)
 	return nil
 }

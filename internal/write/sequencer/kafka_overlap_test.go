@@ -69,23 +69,54 @@ func TestKafkaBatchOfAnEarlierEpochIsRefused(t *testing.T) {
 	h.requireError(problem.PredecessorMissing, h.submitKafkaBatch("7/0/5ca1-3", 10, 11))
 }
 
+// submitKafkaRecord submits a record with its own request ID.
+func (h *harness) submitKafkaRecord(requestID string, epoch int) *call {
+	request, _ := event.NewAppend(requestID, fmt.Sprint(event.KafkaBatchIDPrefix, "7/", epoch, "/5ca1-3/"), event.Event{})
+	submitted := h.submitCall(h.prepareCall(request, testTimeout))
+	h.finishLookups()
+	return submitted
+}
+
+func TestNewLeaderTakesKafkaEpochsFromTheReplicatedState(t *testing.T) {
+	h := newHarness(t, GetDefaultLimits())
+	h.submitKafkaRecord("a", 1)
+	h.commitAll()
+	h.startTerm(GetDefaultLimits())
+	h.indexCommitted()
+	epochs, appliedIndex := map[string]int16{}, h.lastIndex-1
+	h.FindKafkaEpoch = func(producerName string) (int16, event.Index) { return epochs[producerName], appliedIndex }
+	h.requireError(problem.Overloaded, h.submitKafkaRecord("b", 0))
+
+	epochs, appliedIndex = map[string]int16{"7/5ca1-3": 1, "8": 2}, h.lastIndex
+	h.requireError(problem.PredecessorMissing,
+		h.submitKafkaRecord("b", 0), h.submitKafkaBatch("7/0/5ca1-3", 0, 1), h.submitKafkaBatch("8/1", 0, 1))
+	stored := []*call{h.submitKafkaRecord("c", 1), h.submitKafkaBatch("8/2", 0, 1), h.submitKafkaBatch("7/0/5ca1-4", 0, 1)}
+	h.commitAll()
+	for i, current := range stored {
+		h.requireReceipt(current, event.Offset(i+2), false)
+	}
+}
+
+// The epoch's first batch may have only duplicates with their own request IDs, which claim nothing.
+func TestKafkaBatchWithoutAfterFencesEarlierEpochs(t *testing.T) {
+	h := newHarness(t, GetDefaultLimits())
+	withoutAfter, _ := event.NewReservedAppend(event.KafkaBatchIDPrefix+"7/1/5ca1-3/11", "", event.Event{})
+	h.submitCall(h.prepareCall(withoutAfter, testTimeout))
+	h.finishLookups()
+	h.requireError(problem.PredecessorMissing, h.submitKafkaRecord("a", 0))
+}
+
 func TestKafkaRecordWithItsOwnRequestIDStatesItsEpoch(t *testing.T) {
 	h := newHarness(t, GetDefaultLimits())
-	submitRecord := func(requestID string, epoch int) *call {
-		request, _ := event.NewAppend(requestID, fmt.Sprint(event.KafkaBatchIDPrefix, "7/", epoch, "/5ca1-3/"), event.Event{})
-		submitted := h.submitCall(h.prepareCall(request, testTimeout))
-		h.finishLookups()
-		return submitted
-	}
-	stored := []*call{submitRecord("a", 0), submitRecord("b", 1), submitRecord("c", 1)}
-	h.requireError(problem.PredecessorMissing, submitRecord("e", 0), h.submitKafkaBatch("7/0/5ca1-3", 0, 1))
-	stored = append(stored, h.submitKafkaBatch("7/1/5ca1-3", 0, 1), submitRecord("d", 1))
+	stored := []*call{h.submitKafkaRecord("a", 0), h.submitKafkaRecord("b", 1), h.submitKafkaRecord("c", 1)}
+	h.requireError(problem.PredecessorMissing, h.submitKafkaRecord("e", 0), h.submitKafkaBatch("7/0/5ca1-3", 0, 1))
+	stored = append(stored, h.submitKafkaBatch("7/1/5ca1-3", 0, 1), h.submitKafkaRecord("d", 1))
 	h.commitAll()
 	for i, current := range stored {
 		h.requireReceipt(current, event.Offset(i+1), false)
 	}
 	h.requireError(problem.RequestIDConflict, h.submitKafkaBatch("7/1/5ca1-3", 0, 2))
-	h.requireReceipt(submitRecord("a", 0), 1, true)
+	h.requireReceipt(h.submitKafkaRecord("a", 0), 1, true)
 }
 
 func TestKafkaBatchThatOverlapsAnIndexedOneIsRefused(t *testing.T) {

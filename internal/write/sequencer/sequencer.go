@@ -32,6 +32,9 @@ type Request struct {
 type Sequencer struct {
 	// GetIndexedSequenceEnd, unless nil, is dedup.Index.GetKafkaSequenceEnd.
 	GetIndexedSequenceEnd func(producerKey uint64) int64
+	// FindKafkaEpoch, unless nil, takes event.GetKafkaProducerName. It returns that producer's epoch in the
+	// replicated state, which has applied at least the batches through appliedIndex.
+	FindKafkaEpoch func(producerName string) (epoch int16, appliedIndex event.Index)
 	// RecordCommitted, unless nil, is dedup.Index.RecordCommitted.
 	RecordCommitted func(requestID string, original dedup.Original)
 
@@ -39,6 +42,8 @@ type Sequencer struct {
 	admission      Admission
 	hasSteppedDown bool
 	term           event.Term
+	// termStartIndex is that of the last batch before those that this Sequencer builds.
+	termStartIndex event.Index
 	// lastIndex and endOffset describe the last built batch. Invariant: commitIndex <= lastIndex.
 	lastIndex   event.Index
 	endOffset   event.Offset
@@ -80,14 +85,15 @@ type Sequencer struct {
 // New returns the sequencer of the leader of log position.Term. log position must be committed and end the log.
 func New(limits Limits, logPosition event.LogPosition) *Sequencer {
 	return &Sequencer{
-		limits:      limits,
-		term:        logPosition.Term,
-		lastIndex:   logPosition.Index,
-		endOffset:   logPosition.EndOffset,
-		commitIndex: logPosition.Index,
-		ids:         idTable{states: newIDMap(), committed: newCommittedIDs(), firstOffset: logPosition.EndOffset},
-		nextExpiry:  clock.Never,
-		nextBatchAt: clock.Never,
+		limits:         limits,
+		term:           logPosition.Term,
+		termStartIndex: logPosition.Index,
+		lastIndex:      logPosition.Index,
+		endOffset:      logPosition.EndOffset,
+		commitIndex:    logPosition.Index,
+		ids:            idTable{states: newIDMap(), committed: newCommittedIDs(), firstOffset: logPosition.EndOffset},
+		nextExpiry:     clock.Never,
+		nextBatchAt:    clock.Never,
 	}
 }
 

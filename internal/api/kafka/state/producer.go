@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
@@ -94,7 +95,7 @@ func (s Store) RecordReuse(ctx context.Context, key ProducerKey, epoch int16, en
 
 // updateProducer stores the changes of update, which it does not call if the producer has used a later epoch.
 func (s Store) updateProducer(ctx context.Context, key ProducerKey, epoch int16, update func(entry *Producer, isNewEpoch bool)) error {
-	entry, err := s.getEntry(ctx, producerPrefix+strconv.FormatInt(key.ID, 10)+key.Partition)
+	entry, err := s.getEntry(ctx, GetProducerEntryKey(strconv.FormatInt(key.ID, 10)+key.Partition))
 	if err != nil {
 		return err
 	}
@@ -114,6 +115,18 @@ func (s Store) updateProducer(ctx context.Context, key ProducerKey, epoch int16,
 		_, err = s.replaceEntry(ctx, newCondition(entry), updated.encode())
 	}
 	return err
+}
+
+// GetProducerEntryKey takes event.GetKafkaProducerName.
+func GetProducerEntryKey(producerName string) string { return producerPrefix + producerName }
+
+// GetProducerEpoch returns 0 for an absent entry, and for an invalid one, whose batches LocateBatch refuses.
+func GetProducerEpoch(entry service.StateEntry) int16 {
+	decoded, err := decodeProducer(entry.Value)
+	if err != nil {
+		return 0
+	}
+	return decoded.Epoch
 }
 
 func (p Producer) needsExtendedFormat() bool { return p.ReusedEnd != 0 || p.MaxRecordCount != 0 }

@@ -65,8 +65,9 @@ func (i *Inputs) Reset() {
 
 // Sequencing runs one sequencer for each term in which the voter serves as the leader.
 type Sequencing struct {
-	// GetIndexedSequenceEnd and RecordCommitted are passed to each sequencer.
+	// GetIndexedSequenceEnd, FindKafkaEpoch and RecordCommitted are passed to each sequencer.
 	GetIndexedSequenceEnd func(producerKey uint64) int64
+	FindKafkaEpoch        func(producerName string) (epoch int16, appliedIndex event.Index)
 	RecordCommitted       func(requestID string, original dedup.Original)
 
 	driver SequencingDriver
@@ -128,6 +129,7 @@ func (s *Sequencing) applyControl(now clock.Instant, control Control) {
 		s.endTerm(now)
 		s.current, s.logTime = sequencer.New(s.limits, control.LogPosition), control.LogPosition.Timestamp
 		s.current.GetIndexedSequenceEnd, s.current.RecordCommitted = s.GetIndexedSequenceEnd, s.RecordCommitted
+		s.current.FindKafkaEpoch = s.FindKafkaEpoch
 		s.driver.StartTerm(control.LogPosition)
 	case ControlCommit:
 		if s.current != nil {

@@ -39,6 +39,7 @@ type driver struct {
 func (d *driver) run() {
 	d.sequencing = node.NewSequencing(d, d.config.getLimits())
 	d.sequencing.GetIndexedSequenceEnd, d.sequencing.RecordCommitted = d.index.GetKafkaSequenceEnd, d.index.RecordCommitted
+	d.sequencing.FindKafkaEpoch = d.config.FindKafkaEpoch
 	d.deliveries.SetLimit(maxDeliveryCount)
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
 	defer d.expiryTimer.Stop()

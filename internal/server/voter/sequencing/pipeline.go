@@ -64,6 +64,8 @@ type Config struct {
 	GetFeatureLevel func() wire.FeatureLevel
 	// FindPartitionCount is as in event.UnencodedBatch. It applies from feature level 4.
 	FindPartitionCount func(topic string) int
+	// FindKafkaEpoch is as in sequencer.Sequencer.
+	FindKafkaEpoch func(producerName string) (epoch int16, appliedIndex event.Index)
 	// GetAppendRefusal, unless nil, may return an error with which a leader refuses every append. It must not block.
 	GetAppendRefusal func() error
 	// Propose appends a batch to the replicated log. It returns false only if the voter no
