@@ -30,13 +30,13 @@ func (s *server) findEarliestOffsets(ctx context.Context, results map[partition]
 // skipTrimmedRanges marks the streams that have lost records to a trim, and moves the scans of the others to the start of the log.
 func skipTrimmedRanges(streams []*stream) {
 	for _, current := range streams {
-		// Loaded after the partition's start, this could include a trim that the comparison has missed.
-		logStart := current.ends.counted.Load().LogStart
-		if current.getNextOffset() < current.ends.getStartOffset(current.partition.index) {
+		// A second load could include a trim that the comparison has missed.
+		counted := current.ends.counted.Load()
+		if current.getNextOffset() < max(current.ends.topic.FirstOffset, counted.GetStartOffset(current.partition.index)) {
 			current.discardBatches()
 			current.isOutOfRange = true
 		} else {
-			current.scanOffset = max(current.scanOffset, logStart)
+			current.scanOffset = max(current.scanOffset, counted.LogStart)
 		}
 	}
 }
