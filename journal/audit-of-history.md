@@ -38,7 +38,8 @@ A sixth run, after the fixes below, had 21,000 appends and passed all checks, al
 | wrong-1282 | A search for a trimmed request ID said that it "has not committed". | The error names the trim. |
 | wrong-1287 | A restore reported no lost object before the checkpoint if an earlier release had restored the cluster, because its parent is unknown. Found by reading. | Any other cluster may have the objects before its own. A number that none has is a loss. |
 | security-1288 | A restore keeps the revocations in related clusters' objects, and a trim there deletes those. Found by reading. | It also reads the checkpoint of each cluster that has deleted objects. |
-| wrong-1289 | A Kafka fetch loaded a partition's start and then the log's. A trim between the two loads moved its scan past records without an error. Found by reading, and too narrow to reproduce. | It loads the log's start first. |
+| wrong-1289 | A Kafka fetch loaded a partition's start and then the log's. A trim between the two loads moved its scan past records without an error. Found by reading. | It takes both from one load. A stress test finds the old code's race in 9 of 10 runs. |
+| hang-1401 | A restore failed if another cluster in the archive had been trimmed before its first upload, because the search for revocations asked for that cluster's first batch. Found in a second reading. | Such a cluster counts as related. |
 
 The read-ahead also checked its memory before it released its lock, so two replays could exceed the limit by a chunk. That made a test fail under the race detector.
 

@@ -18,8 +18,21 @@ The abandoned records then followed them, so a consumer that keeps each key's la
 That first fix left records with their own request IDs, which name no producer: the same steps reordered them in 3 of 3 runs. From feature level 4 each such append states its epoch in `after`,
 which it did not use. A field of its own would have changed the block's codec, its tag and the relays, and an entry's eight flags are taken. Delaying a new epoch for 20 s would make the producer time out again.
 
-What remains: the index has only request IDs, so a new leader learns the epoch of such records from the partition's next one. A failover would have to follow the new epoch's last record within
-the 20 s of the old batch. The leader also forgets an epoch as it does an overlap, after 32,768 other partitions of producers, or after a flush of its index and a restart. Neither was tried.
+## wrong-1400: a new leader did not know that epoch
+
+The index has only request IDs, so a new leader learned the epoch of such records only from the partition's next one. With the leader killed before the paused gateway continued,
+the abandoned records followed the later ones in 2 of 2 runs. A leader could also forget any epoch after 32,768 other partitions of producers, or after a flush of its index and a restart.
+
+The epoch was durable already: a gateway commits it to the producer's entry in the replicated state before that epoch's first append. The leader now reads that entry
+once for each partition of a producer and term. Until its state has applied the earlier terms, it answers such appends with `overloaded`, and gateways resend them.
+
+| Other option | Why not |
+|---|---|
+| Store the epoch in the batch's directory | A new format, and the index's table is only in memory. |
+| A gateway checks an append again after a leader change | The copy can wait in a socket or a relay, which do not know that. |
+| Build no batch until the state is current | A leader that replays its state would delay the appends of all other clients. |
+
+A whole batch without `after` recorded no epoch either. That mattered when the epoch's earlier records were all duplicates, and it now records one.
 
 ## hang-1341: `restore --supersede` from followers alone checked nothing
 

@@ -83,6 +83,10 @@ func (s *selection) maySharePrefix(ctx context.Context, reader *archive.Reader, 
 	if err != nil {
 		return false, err
 	}
+	// A log that was trimmed before its first upload has no first batch to compare.
+	if slices.ContainsFunc(histories.Catalogs, func(catalog archive.Catalog) bool { return catalog.GetStart().Index > 0 }) {
+		return true, nil
+	}
 	return reader.MayContainLogPosition(ctx, histories, s.first)
 }
 

@@ -43,6 +43,9 @@ func TestRevocationsOfOtherHistoriesAreKept(t *testing.T) {
 			writeExpiry(t, config.Store, successorID, revoking[len(revoking)-1])
 			segmenttest.RequireNoError(t, os.Remove(filepath.Join(config.Store.String(), catalog.GetLast().GetKey())))
 		}, 1},
+		"successor that was trimmed before its first upload": {func(t *testing.T, config *Config, _ archive.Catalog) {
+			uploadCluster(t, config.Store, successorID, "x", archive.NewEmptyCatalog(segmenttest.GetLogPosition(shared)), revoking[len(shared):])
+		}, 1},
 		"directory of a successor": {func(t *testing.T, config *Config, _ archive.Catalog) {
 			config.SourceDirectories = []string{writeVoterInState(t, "a", revoking, raft.HardState{ClusterID: successorID, Term: 1})}
 		}, 1},
