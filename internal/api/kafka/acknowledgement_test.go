@@ -118,6 +118,7 @@ func TestConnectionWithManyPartitionsKeepsItsFailedRuns(t *testing.T) {
 	const requestPartitionCount = maxPartitionsPerConnection - 1
 	log := servicetest.NewLog()
 	conn := dialNewServer(t, newConfig(log))
+	conn.extendDeadline()
 	conn.sendBatch(testBatch{sequence: 1}, "b=2").expectProduceError(kerr.NotEnoughReplicas)
 	sendUnknownPartitions := func(topic string) {
 		body := testBatch{topic: topic}.buildRequest("unknown")

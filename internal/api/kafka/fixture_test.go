@@ -99,6 +99,11 @@ func dialNewServer(t testing.TB, config Config) *testConn {
 	return dialServer(t, listener.Addr().String())
 }
 
+// extendDeadline is for a test that takes half a minute of CPU time under the race detector.
+func (c *testConn) extendDeadline() {
+	requireNoError(c.t, c.SetDeadline(time.Now().Add(idleTimeout/2)))
+}
+
 func (c *testConn) getVersion(key kmsg.Key) int16 {
 	if key == kmsg.ApiVersions {
 		return maxAPIVersionsVersion

@@ -99,6 +99,7 @@ func TestSmallestMemberServesAllPartitionsOf1000Topics(t *testing.T) {
 		}
 	}
 	conn := dialNewServer(t, config)
+	conn.extendDeadline()
 	for _, topic := range conn.roundTrip(produce).(*kmsg.ProduceResponse).Topics {
 		for _, result := range topic.Partitions {
 			requireCode(t, result.ErrorCode, nil)
