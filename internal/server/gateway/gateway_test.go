@@ -27,7 +27,11 @@ type manualLeader struct {
 	self      service.Endpoint
 }
 
-func (l manualLeader) SubmitBlock(requests []sequencer.Request) {
+func (l manualLeader) PrepareBlock(requests []sequencer.Request) func() {
+	return func() { l.submitBlock(requests) }
+}
+
+func (l manualLeader) submitBlock(requests []sequencer.Request) {
 	for _, request := range requests {
 		l.callbacks <- func(receipt event.Receipt, err error) {
 			sequencer.Replies{{Address: request.Address, Receipt: receipt, Err: err}}.Deliver(clock.Now())

@@ -14,9 +14,9 @@ import (
 // leaderService implements uplink.Leader.
 type leaderService struct{ consensus *consensus }
 
-// SubmitBlock implements uplink.Leader.
-func (l leaderService) SubmitBlock(requests []sequencer.Request) {
-	l.consensus.pipeline.SubmitBlock(requests)
+// PrepareBlock implements uplink.Leader.
+func (l leaderService) PrepareBlock(requests []sequencer.Request) (submit func()) {
+	return l.consensus.pipeline.PrepareBlock(requests)
 }
 
 // ConfirmCommit waits for a heartbeat round that begins after the call.

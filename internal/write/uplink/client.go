@@ -51,6 +51,7 @@ type Client struct {
 	votersChanged notify.Signal
 	confirmations confirmationRounds
 	inbox         inbox
+	localSteps    localStepQueue
 	// logStart is nil until the log is trimmed.
 	logStart atomic.Pointer[event.LogPosition]
 	// log is nil until SetLog.

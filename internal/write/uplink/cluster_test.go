@@ -212,7 +212,11 @@ func (v *testVoter) AwaitLogPosition(ctx context.Context, index event.Index) (ev
 	return event.LogPosition{Index: index, EndOffset: event.Offset(index), Checksum: event.Checksum(v.cluster.checksum.Load())}, nil
 }
 
-func (v *testVoter) SubmitBlock(requests []sequencer.Request) {
+func (v *testVoter) PrepareBlock(requests []sequencer.Request) func() {
+	return func() { v.submitBlock(requests) }
+}
+
+func (v *testVoter) submitBlock(requests []sequencer.Request) {
 	replies := make(sequencer.Replies, len(requests))
 	for i, request := range requests {
 		replies[i].Address = request.Address

@@ -16,7 +16,10 @@ type deferredWork struct {
 	// blockConns has the connection of each block, or nil for localServer.
 	blockConns  []*transport.Conn
 	localServer *Server
-	flushes     []*transport.Conn
+	// localStep is nil unless a block goes to this voter's own Leader. isSending is true if one goes elsewhere.
+	localStep *localStep
+	isSending bool
+	flushes   []*transport.Conn
 }
 
 var deferredWorkPool = sync.Pool{New: func() any { return new(deferredWork) }}
@@ -31,8 +34,17 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 
 // unlockAndPerform first forms blocks if hasStep is set.
 func (c *Client) unlockAndPerform(now clock.Instant, hasStep bool) {
+	work := c.takeWorkLocked(now, hasStep)
+	c.mutex.Unlock()
+	if work != nil {
+		c.performWork(work)
+	}
+}
+
+// takeWorkLocked returns nil if the forwarder has no effects.
+func (c *Client) takeWorkLocked(now clock.Instant, hasStep bool) *deferredWork {
 	if hasStep {
-		c.steps.isSending, c.steps.lastStepAt = true, now
+		c.steps.lastStepAt = now
 		c.forwarder.FormBlocks(now)
 	}
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
@@ -40,18 +52,22 @@ func (c *Client) unlockAndPerform(now clock.Instant, hasStep bool) {
 		c.timerDeadline = deadline
 		c.timer.Reset(deadline.Sub(now))
 	}
-	if !hasStep && !c.forwarder.HasEffects() {
-		c.mutex.Unlock()
-		return
+	if !c.forwarder.HasEffects() {
+		return nil
 	}
 	work := deferredWorkPool.Get().(*deferredWork)
 	c.forwarder.TakeEffects(&work.effects)
 	c.addressBlocksLocked(now, work)
 	c.queueMessagesLocked(now, work)
-	c.mutex.Unlock()
+	return work
+}
 
+func (c *Client) performWork(work *deferredWork) {
 	work.sendBlocks(localSender{c})
-	if hasStep {
+	if work.localStep != nil {
+		c.localSteps.finishStep(work.localStep)
+	}
+	if work.isSending {
 		c.finishSending()
 	}
 	work.flushAndComplete()
@@ -68,6 +84,11 @@ func (c *Client) addressBlocksLocked(now clock.Instant, work *deferredWork) {
 			conn, send.Block.SendTime = peer.conn, peer.clock.convertTime(now)
 		}
 		work.blockConns = append(work.blockConns, conn)
+		if conn != nil || send.Block.IsIndirect {
+			work.isSending, c.steps.isSending = true, true
+		} else if work.localStep == nil {
+			work.localStep = c.localSteps.addStep()
+		}
 	}
 }
 
@@ -109,9 +130,12 @@ func (w *deferredWork) addFlush(conn *transport.Conn) {
 // On the leader's host it would only move the work.
 func (w *deferredWork) sendBlocks(sender block.Sender) {
 	for i, conn := range w.blockConns {
-		if send := &w.effects.Blocks[i]; conn == nil {
-			w.localServer.SubmitLocalBlock(&send.Block, sender)
-		} else {
+		switch send := &w.effects.Blocks[i]; {
+		case conn == nil && send.Block.IsIndirect:
+			w.localServer.submitBlock(&send.Block, sender)
+		case conn == nil:
+			w.localStep.submitFunctions = append(w.localStep.submitFunctions, w.localServer.prepareBlock(&send.Block, sender))
+		default:
 			queueBlock(conn, &send.Block, send.Voter != "" && !send.Block.IsIndirect && !conn.IsLocal())
 			w.addFlush(conn)
 		}
@@ -130,7 +154,7 @@ func (w *deferredWork) flushAndComplete() {
 	w.effects.Reset()
 	clear(w.flushes)
 	clear(w.blockConns)
-	w.flushes, w.blockConns, w.localServer = w.flushes[:0], w.blockConns[:0], nil
+	w.flushes, w.blockConns, w.localServer, w.localStep, w.isSending = w.flushes[:0], w.blockConns[:0], nil, nil, false
 }
 
 func (c *Client) setLocalServer(server *Server) {

@@ -25,8 +25,8 @@ import (
 // Leader executes operations on a voter. Each method fails with problem.NotLeader while the
 // voter does not lead. problem.RequestIDConflict must refer to a committed append.
 type Leader interface {
-	// SubmitBlock gives each request its replies. It never blocks.
-	SubmitBlock(requests []sequencer.Request)
+	// PrepareBlock does the work on requests that needs no order. submit must follow once, and gives each request its replies. Neither blocks.
+	PrepareBlock(requests []sequencer.Request) (submit func())
 	service.RequestFinder
 	service.CommitConfirmer
 	// CallState is logstate.Caller.
@@ -173,19 +173,23 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 func (s *Server) handleBlock(conn *transport.Conn, payload []byte) (appendCount int, err error) {
 	err = decodeBlockFrame(payload, func(received *block.Block) {
 		appendCount = len(received.Entries)
-		s.SubmitLocalBlock(received, blockSender{conn})
+		s.submitBlock(received, blockSender{conn})
 	})
 	return appendCount, err
 }
 
-// SubmitLocalBlock takes a valid block, from this process or from a connection. It hashes the
-// appends on the caller's goroutine, retains no Entry, and may call sender before it returns.
-func (s *Server) SubmitLocalBlock(received *block.Block, sender block.Sender) {
+// submitBlock takes a valid block. It retains no Entry, and may call sender before it returns.
+func (s *Server) submitBlock(received *block.Block, sender block.Sender) {
 	if received.IsIndirect {
 		s.config.Client.submitPeerBlock(received, sender)
-		return
+	} else {
+		s.prepareBlock(received, sender)()
 	}
-	s.config.Leader.SubmitBlock(s.blocks.ReadBlock(clock.Now(), received, sender))
+}
+
+// prepareBlock is Leader.PrepareBlock for a valid block without IsIndirect. It retains no Entry.
+func (s *Server) prepareBlock(received *block.Block, sender block.Sender) (submit func()) {
+	return s.config.Leader.PrepareBlock(s.blocks.ReadBlock(clock.Now(), received, sender))
 }
 
 func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *errgroup.Group) error {

@@ -18,7 +18,7 @@ type stepState struct {
 	due notify.Signal
 	// isScheduled is true while runSteps will examine the forwarder again.
 	isScheduled bool
-	// isSending is true until the blocks of a step are queued, which keeps blocks in order.
+	// isSending is true until the blocks of a step are queued on their connections, which keeps blocks in order.
 	isSending  bool
 	lastStepAt clock.Instant
 }

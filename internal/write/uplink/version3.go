@@ -103,7 +103,7 @@ func (s *Server) handleVersion3Append(conn *transport.Conn, payload []byte, used
 		sender.request = request
 		chain.DetachIfDependent(&sender.request, entry.ChainPosition)
 	}
-	s.SubmitLocalBlock(&block.Block{IsIndirect: header.IsIndirect, InFlightBytes: sender.chargeCredit(&request), Entries: []block.Entry{entry}}, sender)
+	s.submitBlock(&block.Block{IsIndirect: header.IsIndirect, InFlightBytes: sender.chargeCredit(&request), Entries: []block.Entry{entry}}, sender)
 	return nil
 }
 

@@ -148,7 +148,7 @@ func runBlockBenchmark(b *testing.B, blockLength int, isRelayed bool, unknownDup
 					if err := decoder.Decode(slices.Clone(template.encoded), &received); err != nil {
 						b.Error(err)
 					}
-					pipeline.SubmitBlock(reader.ReadBlock(clock.Now(), &received, sender))
+					pipeline.PrepareBlock(reader.ReadBlock(clock.Now(), &received, sender))()
 				}
 				sender.unanswered.Wait()
 			}

@@ -49,7 +49,7 @@ func (d *driver) run() {
 		d.arrived.Blocks, hasBacklog = d.inbox.blocks.takeBlocks(d.arrived.Blocks, maxStepRequests)
 		d.applyInputs()
 		// Admitted appends go before new requests. When this goroutine is the bottleneck, the
-		// inbox therefore fills, and the cost of refusals falls on the callers of SubmitBlock.
+		// inbox therefore fills, and the cost of refusals falls on the callers of PrepareBlock.
 		for d.proposer != nil && d.proposeBatch() {
 			d.applyInputs()
 		}

@@ -91,7 +91,7 @@ func (r *callbackReceiver) FlushReplies() {}
 // AppendInChain submits a block with one append.
 func (p *Pipeline) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
 	address := sequencer.Address{Receiver: &callbackReceiver{callback}}
-	p.SubmitBlock([]sequencer.Request{{Append: request, ChainPosition: position, Deadline: clock.FromTime(deadline), Address: address}})
+	p.PrepareBlock([]sequencer.Request{{Append: request, ChainPosition: position, Deadline: clock.FromTime(deadline), Address: address}})()
 }
 
 func (p *Pipeline) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {

@@ -1,7 +1,7 @@
 // Package sequencing runs a voter's exactly-once path. On every voter it keeps the request ID index
 // current. On the leader it drives node.Sequencing:
 //
-//	SubmitBlock (probes the index) -> inbox -> sequencing goroutine -> encoding goroutines -> Propose
+//	PrepareBlock (probes the index) -> inbox -> sequencing goroutine -> encoding goroutines -> Propose
 //	ApplyControl                   -> inbox -> sequencing goroutine -> delivery goroutines -> receivers
 //
 // Lookups that need the disk or the log leave that path for a pool of workers.

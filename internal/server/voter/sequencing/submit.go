@@ -10,14 +10,13 @@ import (
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
 
-// SubmitBlock digests the requests of one block, probes the index for them, and passes them to the sequencing goroutine.
+// PrepareBlock digests the requests of one block, and probes the index for them. submit passes them to the sequencing goroutine.
 // It retains and modifies requests, and never blocks. Their replies are problem.NotLeader unless the voter leads.
-func (p *Pipeline) SubmitBlock(requests []sequencer.Request) {
+func (p *Pipeline) PrepareBlock(requests []sequencer.Request) (submit func()) {
 	// Only a leader is certain to know the feature level and the refusal, so leadership is read first.
 	isLeader := p.inbox.isLeader()
 	if refusal := p.findRefusal(isLeader, requests); refusal != nil {
-		p.refuseRequests(isLeader, requests, refusal)
-		return
+		return func() { p.refuseRequests(isLeader, requests, refusal) }
 	}
 	if p.config.GetFeatureLevel() < wire.FeatureLevel2 {
 		requests = p.removeTopicsAndWriters(isLeader, requests)
@@ -27,8 +26,10 @@ func (p *Pipeline) SubmitBlock(requests []sequencer.Request) {
 	}
 	p.index.ProbeAll(len(requests), func(i int) string { return requests[i].Append.RequestID },
 		func(i int, absentBefore event.Offset) { requests[i].AbsentBefore = absentBefore })
-	if !p.inbox.addBlock(requests) {
-		p.refuseRequests(false, requests, sequencer.ErrNotLeader)
+	return func() {
+		if !p.inbox.addBlock(requests) {
+			p.refuseRequests(false, requests, sequencer.ErrNotLeader)
+		}
 	}
 }
 
