@@ -185,6 +185,9 @@ func (f *Forwarder[Token]) HasEffects() bool {
 	return len(e.Blocks)+len(e.Sends)+len(e.Pings)+len(e.Redials)+len(e.Results)+len(e.PeerReplies.runs) > 0 || e.PingsRelay || e.ClosesRelay
 }
 
+// GetResultCount returns the number of Results that TakeEffects would return.
+func (f *Forwarder[Token]) GetResultCount() int { return len(f.effects.Results) }
+
 // TakeEffects moves the accumulated effects to taken, which must be zero or reset. Its memory is used for the next ones.
 func (f *Forwarder[Token]) TakeEffects(taken *Effects[Token]) {
 	f.effects.PeerReplies.reply.Credit = f.queue.Window.GetCredit()

@@ -62,7 +62,7 @@ func (c *Client) AppendAll(requests []chain.Request) {
 	if len(requests) >= backlogAppendCount && runtime.GOMAXPROCS(0) == 1 {
 		c.applyInput(func(now clock.Instant) {
 			c.applyInputsLocked(now, c.inbox.takeAll())
-			c.applyInputsLocked(now, &inboxInput{requests: requests})
+			c.applyInputLocked(now, &inboxInput{requests: requests})
 		})
 		return
 	}
@@ -98,7 +98,7 @@ func (c *Client) tryInput(input *inboxInput) (isApplied bool) {
 	}
 	now := clock.Now()
 	c.applyInputsLocked(now, c.inbox.takeAll())
-	c.applyInputsLocked(now, input)
+	c.applyInputLocked(now, input)
 	c.unlockAndPerform(now, c.requestStepLocked(now))
 	return true
 }
@@ -110,22 +110,49 @@ func (c *Client) queueInput(added *inboxInput) {
 		isAdded = c.inbox.newest.CompareAndSwap(added.next, added)
 	}
 	if !c.inbox.hasDrainer.Swap(true) {
-		go c.applyInput(func(now clock.Instant) {
+		go c.drainInbox()
+	}
+}
+
+// drainInbox leaves the effects to other goroutines, and lasts while inputs arrive. The forwarder's state
+// thereby stays in the cache of one core, and a step follows each full block while its appends are still there.
+func (c *Client) drainInbox() {
+	for {
+		c.mutex.Lock()
+		oldest, now := c.inbox.takeAll(), clock.Now()
+		for input := oldest; input != nil; input = input.next {
+			c.applyInputLocked(now, input)
+			if input.next == nil || c.forwarder.IsStepFull() || c.forwarder.GetResultCount() >= minHandedOffResultCount {
+				if work := c.takeWorkLocked(now, c.requestStepLocked(now)); work != nil {
+					go c.performWork(work)
+				}
+				now = clock.Now()
+			}
+		}
+		c.mutex.Unlock()
+		if c.inbox.newest.Load() == nil {
+			// An input that was added before this store has started no drainer.
 			c.inbox.hasDrainer.Store(false)
-			c.applyInputsLocked(now, c.inbox.takeAll())
-		})
+			if c.inbox.newest.Load() == nil || c.inbox.hasDrainer.Swap(true) {
+				return
+			}
+		}
 	}
 }
 
 func (c *Client) applyInputsLocked(now clock.Instant, oldest *inboxInput) {
 	for input := oldest; input != nil; input = input.next {
-		if len(input.reply.Runs) > 0 {
-			c.forwarder.ReceiveBlockReply(now, c.config.Dialer.Identity.Name, &input.reply)
-		}
-		for i := range input.requests {
-			request := &input.requests[i]
-			entry := block.Entry{Append: request.Append, ChainPosition: request.Position}
-			c.forwarder.SubmitAppend(now, &entry, clock.FromTime(request.Deadline), appendCompletion(request.Callback))
-		}
+		c.applyInputLocked(now, input)
+	}
+}
+
+func (c *Client) applyInputLocked(now clock.Instant, input *inboxInput) {
+	if len(input.reply.Runs) > 0 {
+		c.forwarder.ReceiveBlockReply(now, c.config.Dialer.Identity.Name, &input.reply)
+	}
+	for i := range input.requests {
+		request := &input.requests[i]
+		entry := block.Entry{Append: request.Append, ChainPosition: request.Position}
+		c.forwarder.SubmitAppend(now, &entry, clock.FromTime(request.Deadline), appendCompletion(request.Callback))
 	}
 }

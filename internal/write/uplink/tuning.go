@@ -67,6 +67,8 @@ const (
 	// maxInboxBytes bounds the appends that wait for Client.mutex. Beyond it, their callers sleep for fullInboxDelay.
 	maxInboxBytes  = 4 << 20
 	fullInboxDelay = time.Millisecond
+	// minHandedOffResultCount results are worth a goroutine for their callbacks.
+	minHandedOffResultCount = 128
 	// A caller with backlogAppendCount appends at once probably has more to read.
 	backlogAppendCount = 32
 	// maxConcurrentQueries bounds the goroutines that one connection occupies.
