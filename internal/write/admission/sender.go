@@ -22,6 +22,8 @@ type sender[Value any] struct {
 	// turn is the virtual time at which its first entry is sent, and turnNumber orders equal ones.
 	turn, turnNumber uint64
 	heapIndex        int
+	// runBytes covers the appends of its turn after the first.
+	runBytes int
 }
 
 func (s *sender[Value]) getFirstEntry() *Entry[Value] {
@@ -46,7 +48,7 @@ func (t *senderTable[Value]) acquireSender(id SenderID) *sender[Value] {
 		if t.byID == nil {
 			t.byID = map[SenderID]*sender[Value]{}
 		}
-		found.id, t.byID[id] = id, found
+		found.id, found.runBytes, t.byID[id] = id, 0, found
 		t.peakCount = max(t.peakCount, len(t.byID))
 	}
 	found.referenceCount++
