@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/memory/capacity"
+	"github.com/quorlog/quorlog/internal/base/memory/prefetch"
 )
 
 // attemptTable holds the pending attempts in the order of their submission.
@@ -27,6 +28,7 @@ type attemptTable[Token any] struct {
 
 // create returns an attempt that is not pending yet.
 func (t *attemptTable[Token]) create(now clock.Instant, kind Kind, deadline clock.Instant) (a *attempt[Token]) {
+	prefetch.LoadStackTop(t.unused)
 	if lastIndex := len(t.unused) - 1; lastIndex >= 0 {
 		a, t.unused = t.unused[lastIndex], t.unused[:lastIndex]
 	} else {

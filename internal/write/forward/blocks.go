@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/prefetch"
 	"github.com/quorlog/quorlog/internal/write/admission"
 	"github.com/quorlog/quorlog/internal/write/block"
 )
@@ -163,6 +164,9 @@ func (f *Forwarder[Token]) applyRun(now clock.Instant, run *block.Run, parts []r
 	isPassedOn, offset := f.passOnTaggedRun(now, run, parts), run.Offset
 	for _, part := range parts {
 		for i := range part.transmissions {
+			if i%prefetch.GroupSize == 0 {
+				prefetchAttempts(part.transmissions[i:min(i+prefetch.GroupSize, len(part.transmissions))])
+			}
 			sent := &part.transmissions[i]
 			receipt := event.Receipt{Offset: offset, Count: int(sent.eventCount), Duplicate: run.Outcome == block.Duplicate}
 			offset += event.Offset(sent.eventCount)
@@ -179,6 +183,12 @@ func (f *Forwarder[Token]) applyRun(now clock.Instant, run *block.Run, parts []r
 				f.applyOutcome(now, a, copyReply{run: run, receipt: receipt, number: sent.number, isRelayed: part.block.isRelayed, isPassedOn: isPassedOn})
 			}
 		}
+	}
+}
+
+func prefetchAttempts[Token any](transmissions []transmission[Token]) {
+	for i := range transmissions {
+		prefetch.LoadObject(transmissions[i].attempt)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/prefetch"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
@@ -99,9 +100,15 @@ func New(limits Limits, logPosition event.LogPosition) *Sequencer {
 
 // Submit takes the requests of one block, which may share their memory. It retains and modifies them.
 func (s *Sequencer) Submit(now clock.Instant, requests []Request) {
-	var hashes [32]uint64
+	var hashes [prefetch.GroupSize]uint64
 	hasProbe, pendingBytes, blockBytes := false, s.pending.byteCount, 0
 	for chunk := range slices.Chunk(requests, len(hashes)) {
+		for i := range chunk {
+			prefetch.LoadObject(&chunk[i])
+		}
+		for i := range chunk {
+			prefetch.LoadString(chunk[i].Append.RequestID)
+		}
 		for i := range chunk {
 			hashes[i] = s.ids.states.hashRequestID(chunk[i].Append.RequestID)
 			if offset := chunk[i].AbsentBefore; offset > 0 && (!hasProbe || offset < s.probeOffset) {
@@ -219,10 +226,10 @@ func (s *Sequencer) Commit(now clock.Instant, logPosition event.LogPosition) {
 		}
 		states := s.window.removeOldest(now)
 		s.replies = slices.Grow(s.replies, len(states))
-		for _, state := range states {
-			s.ids.prefetchBuckets(state.hash)
-		}
-		for _, state := range states {
+		for i, state := range states {
+			if i%prefetch.GroupSize == 0 {
+				s.prefetchOrdered(states[i:min(i+prefetch.GroupSize, len(states))])
+			}
 			s.ids.markCommitted(state)
 			if s.RecordCommitted != nil {
 				s.RecordCommitted(state.requestID, state.original)
@@ -233,6 +240,26 @@ func (s *Sequencer) Commit(now clock.Instant, logPosition event.LogPosition) {
 	}
 	for s.awaitingCommit.first != nil && s.awaitingCommit.first.requiredCommitIndex <= s.commitIndex {
 		s.routeAttempt(s.unlinkAttempt(s.awaitingCommit.first))
+	}
+}
+
+// prefetchOrdered loads what the commit of states uses, which has left the cache since they were ordered.
+// Each loop follows pointers that the previous one has loaded.
+func (s *Sequencer) prefetchOrdered(states []*idState) {
+	for _, state := range states {
+		prefetch.LoadObject(state)
+	}
+	for _, state := range states {
+		s.ids.prefetchBuckets(state.hash)
+		prefetch.LoadString(state.requestID)
+		if original := state.waiters.first; original != nil {
+			prefetch.LoadObject(original)
+		}
+	}
+	for _, state := range states {
+		if original := state.waiters.first; original != nil {
+			prefetch.LoadObject(&original.Address)
+		}
 	}
 }
 
