@@ -15,7 +15,7 @@ Compression was 30% of that, and handling one request and one reply for each app
 - **A tag covers a run.** The leader computes a keyed fingerprint of each relayed append on arrival, so no payload waits for its reply.
 - **A batch keeps a sender's zstd frame** if it has exactly that frame's appends. The encoder finds that out by comparing the payloads' addresses, so the sequencer knows nothing of frames,
   and no dropped or reordered append can leave a stale frame in the log.
-- **The leader's own clients use the member's queue,** with a function call instead of a connection. That deleted their own resend loop, and [cost throughput](#the-leaders-own-clients).
+- **The leader's own clients use the member's queue,** with a function call instead of a connection. That deleted their own resend loop, and [at first cost throughput](#the-leaders-own-clients).
 
 The released decoder ignores up to three trailing bytes and any skippable frame. Alone, such a frame decodes, and before another one it breaks the batch.
 So the leader walks the frame's block headers, and requires one frame that states its size and ends with its last byte.
@@ -62,7 +62,7 @@ Goroutine dumps showed 43 of the 64 connections in `Mutex.Lock`, the convoy of [
 - With the replies in the inbox too, and a sleep at a full one, 220,000 offered gave 145,000 a second against 113,000 before, in one run each on a busy host.
 - On 32 CPUs, 700,000 offered gave 407,000, 467,000 and 401,000, against 637,000, 627,000 and 649,000 before. The mutex was held for 92% of the time, about 2 µs for each append, mostly in cache misses.
 - Four forwarders on a voter with 16 threads, each for a quarter of the connections, gave 347,000, 72,000 and 97,000 against 286,000, 177,000 and 318,000 for one.
-  The CPUs waited 112 to 301 s for the host in each run of 25 s, so that decides nothing, and the change is not kept. It needs a quiet machine.
+  The CPUs waited 112 to 301 s for the host in each run of 25 s, so that decides nothing, and the change is not kept. [leader-clients](leader-clients.md) measures it again, and removes the limit.
 
 ## What failed, and wrong guesses
 
