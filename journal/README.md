@@ -16,6 +16,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [explicit-creation](explicit-creation.md): Explicit creation, and a pinned cluster ID
 - [generations-and-epochs](generations-and-epochs.md): Generations and the cold-start epoch replace takeovers and proofs of origin
 - [voter-assignments](voter-assignments.md): Voter assignments in the server
+- [proof-of-origin](proof-of-origin.md): Directories of clones that have no epoch
 
 ## Appends
 
@@ -39,6 +40,9 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [gateway-threads](gateway-threads.md): One thread on a gateway while that suffices
 - [client-budgets](client-budgets.md): Bounds on the memory of all of a member's clients
 - [overload-collapse](overload-collapse.md): Retries with short timeouts sustained an overload
+- [blocks](blocks.md): Blocks between members and the leader
+- [stated-flow-control](stated-flow-control.md): The leader states the credit, and members measure only their link
+- [leader-clients](leader-clients.md): One queue for a leader's own clients
 
 ## Storage
 
@@ -56,6 +60,10 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [archive-safeguards](archive-safeguards.md): Empty voters beside an archive, the upload at shutdown, and removal on a full disk
 - [stated-restore](stated-restore.md): Manifests, and a restore with a stated end
 - [superseding](superseding.md): Superseding, and followers as sources
+- [archived-index](archived-index.md): The request ID index in the archive, and checkpoints
+- [index-throughput](index-throughput.md): The index's maintenance at two million IDs a second
+- [trim](trim.md): Trims, retention and deletion
+- [bucket-calls](bucket-calls.md): One deadline and retry policy for a bucket
 
 ## Reads
 
@@ -73,6 +81,9 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [cursor-quotas](cursor-quotas.md): Abandoned cursors and random group IDs
 - [reads-by-time](reads-by-time.md): A future `since`, and Kafka's search by time
 - [latest-time-of-a-batch](latest-time-of-a-batch.md): Reads by time while clocks disagree
+- [archive-read-ahead](archive-read-ahead.md): Reading the archive ahead of a replay
+- [cursor-reservations](cursor-reservations.md): A distant writer reserves a cursor
+- [readers-pass-failed-servers](readers-pass-failed-servers.md): Readers get past silent and cut-off servers
 
 ## Failure detection
 
@@ -109,6 +120,9 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [partition-counts](partition-counts.md): The voters count each partition's events
 - [requiring-wire-version-3](requiring-wire-version-3.md): Members and clients need wire version 3
 - [kafka-python-iterator](kafka-python-iterator.md): kafka-python's iterator
+- [append-front-ends](append-front-ends.md): The cost of an append in the native and HTTP servers
+- [client-sender](client-sender.md): One sender in the Go client
+- [kafka-producer-state-machine](kafka-producer-state-machine.md): A Kafka producer's batches are decided in one state machine
 
 ## Security
 
@@ -128,6 +142,9 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [upgrades](upgrades.md): Wire versions and the feature level, beside a release that has neither
 - [operations](operations.md): A run of the operations guide on virtual machines
 - [operator-views](operator-views.md): Operator views state what a member knows
+- [zones](zones.md): Zones, and the leader's zone
+- [draining](draining.md): A planned stop is announced
+- [mass-reconnects](mass-reconnects.md): What mass reconnects cost
 
 ## Measurement
 
@@ -140,6 +157,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [failover-on-separate-machines](failover-on-separate-machines.md): Latency, failover and catch-up across machines
 - [latency-on-separate-machines](latency-on-separate-machines.md): Each setting's effect across machines, the start of a peak, and follower lag
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes at the tenfold load
+- [tenfold-load](tenfold-load.md): The tenfold load on the path of blocks
 
 ## Verification
 
@@ -166,6 +184,9 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [audit-of-recovery](audit-of-recovery.md): The audit of generations and epochs
 - [audit-of-restore](audit-of-restore.md): Audit of manifests, backups, restores and superseding
 - [audit-of-kafka](audit-of-kafka.md): Audit of the Kafka API after v0.3.0
+- [audit-of-history](audit-of-history.md): Audit of trims and the archived index
+- [audit-of-kafka-identity-and-draining](audit-of-kafka-identity-and-draining.md): Audit of Kafka's producer, the proof of origin, and draining
+- [audit-of-the-write-path](audit-of-the-write-path.md): Audit of the rebuilt write path
 
 ## Bugs
 
@@ -424,11 +445,11 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-143-fetch-waits-for-its-own-memory](hang-143-fetch-waits-for-its-own-memory.md): Consumers that started together on small gateways received nothing
 - [hang-150-unflushed-index-behind-the-log](hang-150-unflushed-index-behind-the-log.md): No voter served a checkpoint, because a rebuilt index was never flushed
 - [hang-160-overload-burst](hang-160-overload-burst.md): A burst of retrying producers can fail appends
-- [hang-161-sarama-retries](hang-161-sarama-retries.md): sarama used up its retries after a broken connection (partly fixed)
+- [hang-161-sarama-retries](hang-161-sarama-retries.md): sarama used up its retries after a broken connection
 - [hang-162-single-moves-after-a-relocation](hang-162-single-moves-after-a-relocation.md): A gateway rejected single moves after one voter had seen a relocation
 - [hang-163-cancelled-backlog](hang-163-cancelled-backlog.md): A backlog of cancelled calls did not drain on a slow link
 - [hang-210-resends-without-acks-deadlock](hang-210-resends-without-acks-deadlock.md): Resends with `acks=0` deadlocked a small gateway
-- [hang-211-large-requests-refuse-each-other](hang-211-large-requests-refuse-each-other.md): Large Produce requests make each other fail
+- [hang-211-large-requests-refuse-each-other](hang-211-large-requests-refuse-each-other.md): Large Produce requests made each other fail
 - [hang-212-follower-with-blocked-kafka-port](hang-212-follower-with-blocked-kafka-port.md): franz-go and sarama stay with a follower that they cannot reach
 - [hang-220-no-voter-stays-verified](hang-220-no-voter-stays-verified.md): A gateway rejects single moves after one voter has missed every other voter's recovery
 - [hang-230-expired-appends-free-the-window](hang-230-expired-appends-free-the-window.md): A queue in front of the leader outlasted the timeout and sustained itself
@@ -458,7 +479,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [promise-1-first-follower-read-without-quorum](promise-1-first-follower-read-without-quorum.md): A member's first follower read needed a quorum
 - [promise-2-intact-events-beside-lost-object](promise-2-intact-events-beside-lost-object.md): An unreadable archive failed reads that did not need it
 - [promise-3-upload-without-quorum](promise-3-upload-without-quorum.md): A secure upload omitted results
-- [promise-4-payload-limit](promise-4-payload-limit.md): An append whose topics alternate is too large
+- [promise-4-payload-limit](promise-4-payload-limit.md): An append whose topics alternate is too large (a documented limit)
 - [promise-5-fast-path-write-timeout](promise-5-fast-path-write-timeout.md): The HTTP fast path kept a client that did not read
 - [promise-6-expired-tokens](promise-6-expired-tokens.md): Expired tokens made no room
 - [promise-7-no-free-inodes](promise-7-no-free-inodes.md): Disks without free inodes were reported as stalled
@@ -503,10 +524,10 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [promise-491-refused-takeover-omits-missing-voters](promise-491-refused-takeover-omits-missing-voters.md): The refusal of a takeover said that all other voters answer
 - [promise-501-empty-directory-of-another-cluster](promise-501-empty-directory-of-another-cluster.md): the refusal at another cluster's empty directory did not name `--cluster-id`
 - [promise-503-expired-certificate-beside-renewed-one](promise-503-expired-certificate-beside-renewed-one.md): `renew --ca-cert` refused a file with the renewed certificate and the expired one
-- [promise-511-tail-with-timeout-of-one-second](promise-511-tail-with-timeout-of-one-second.md): A tail with a timeout of 1 s exits beside silent voters
+- [promise-511-tail-with-timeout-of-one-second](promise-511-tail-with-timeout-of-one-second.md): A tail with a timeout of 1 s exits beside silent voters (open)
 - [promise-520-distant-voters-miss-confirmation](promise-520-distant-voters-miss-confirmation.md): Distant voters never report a missing predecessor
 - [promise-521-held-founder-not-named](promise-521-held-founder-not-named.md): Founders named no voter while one could not check the archive
-- [promise-530-read-times-out-on-partitioned-members](promise-530-read-times-out-on-partitioned-members.md): `read` times out on partitioned members before it tries a healthy one
+- [promise-530-read-times-out-on-partitioned-members](promise-530-read-times-out-on-partitioned-members.md): `read` times out on partitioned members before it tries a healthy one (open)
 - [promise-531-cursor-on-slow-terminal](promise-531-cursor-on-slow-terminal.md): `tail --cursor` on a slow terminal did not save what it had printed before a signal
 - [limit-1-unconfirmed-end-of-a-page](limit-1-unconfirmed-end-of-a-page.md): A follower page did not say that its end was unconfirmed
 - [limit-2-delayed-cursor-write](limit-2-delayed-cursor-write.md): A delayed HTTP cursor write overwrote a later one
@@ -528,4 +549,4 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [stale-missed-fence](stale-missed-fence.md): The status blamed healthy voters for a missed fence
 - [token-expiry-after-clock-step](token-expiry-after-clock-step.md): A cached grant outlived its expiry after a clock step
 - [unreadable-batch-passes-for-equal-history](unreadable-batch-passes-for-equal-history.md): An unreadable archived batch passed for an equal history
-- [hang-920-group-consumer-resumes-late](hang-920-group-consumer-resumes-late.md): hang-920: A franz-go group consumer resumes late after an outage (open)
+- [hang-920-group-consumer-resumes-late](hang-920-group-consumer-resumes-late.md): A franz-go group consumer resumed late after an outage
