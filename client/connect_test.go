@@ -96,7 +96,7 @@ func connectToSaturatedServers(t *testing.T, clientCount int, handshakeCPUTime, 
 	return dialCount, duration
 }
 
-// journal/client-hedging.md explains why the bounds are no lower.
+// journal/decisions/client-hedging.md explains why the bounds are no lower.
 func TestSaturatedServersGetBoundedDials(t *testing.T) {
 	const clientCount = 1500
 	for _, test := range []struct {

@@ -24,7 +24,7 @@ func (p *sessionPool) watchSession(opened *session, preferredRole Role) {
 }
 
 // compareServers dials only now. A standing second connection would double the handshakes of every
-// reconnect storm, and could be to a dead server too; see journal/client-hedging.md.
+// reconnect storm, and could be to a dead server too; see journal/decisions/client-hedging.md.
 func (p *sessionPool) compareServers(suspect *session, preferredRole Role) {
 	if p.hasOtherAppendSession(suspect, preferredRole) {
 		if isSilent(suspect) {

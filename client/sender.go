@@ -11,7 +11,7 @@ import (
 
 // sender sends all appends of a Client, one from each stream in turn. It copies and encodes a call's events only when the
 // window has room, so waiting calls take no bytes, and one whose caller has gone costs nothing further. It keeps no goroutine: whichever goroutine
-// brings an append, a result or a timer does the work that follows. See journal/client-sender.md.
+// brings an append, a result or a timer does the work that follows. See journal/decisions/client-sender.md.
 type sender struct {
 	client *Client
 	inbox  senderInbox

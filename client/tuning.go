@@ -149,7 +149,7 @@ const (
 // retryDelays follow the first retry, which is immediate.
 var retryDelays = backoff.Policy{Min: minRetryDelay, Max: maxRetryDelay}
 
-// Many concurrent appends. journal/client-sender.md and journal/client-append-cost.md have the measurements.
+// Many concurrent appends. journal/decisions/client-sender.md and journal/decisions/client-append-cost.md have the measurements.
 const (
 	// maxWindowBytes and the largest append fit a connection's send queue. minWindowBytes take 130 ms at 1 Mbit/s.
 	minWindowBytes = 16 << 10

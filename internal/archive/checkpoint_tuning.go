@@ -6,7 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/backoff"
 )
 
-// Checkpoints. See journal/archived-index.md.
+// Checkpoints. See journal/decisions/archived-index.md.
 const (
 	// A checkpoint is due once the archive has defaultCheckpointEventCount events after the last one, or checkpointBytesPerEvent for each.
 	// That bounds what a restore replays, to about two seconds. Each checkpoint uploads the whole replicated state.

@@ -12,7 +12,7 @@ import (
 )
 
 // readAhead hides the store's latency from replays. Every interface of every member reads archived events through a voter's
-// ReadArchive, so it detects a replay from the positions of those reads alone. It is safe for concurrent use. See journal/archive-read-ahead.md.
+// ReadArchive, so it detects a replay from the positions of those reads alone. It is safe for concurrent use. See journal/decisions/archive-read-ahead.md.
 type readAhead struct {
 	// direct serves what has not been read ahead. background has its own slots and timeout, so a replay makes no other read fail.
 	direct, background *Reader

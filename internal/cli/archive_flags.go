@@ -19,7 +19,7 @@ func addArchiveFlags(flags *pflag.FlagSet, options *archive.Options) {
 	flags.Uint64Var(&options.CheckpointEventCount, "archive-checkpoint-events", 0,
 		"archived events, or kilobytes of them, between checkpoints of the request ID index and the replicated state (default 1000000)")
 	// An age lets a store move older objects to a cheaper tier. It is not the default, because the loss of such an object
-	// then shows only when a reader needs it; set it if the store tiers by access. See journal/archive-costs.md.
+	// then shows only when a reader needs it; set it if the store tiers by access. See journal/decisions/archive-costs.md.
 	flags.Var(&options.ScrubAge, "archive-scrub", "background checks of archived objects: all, off, or only up to an age such as 168h")
 	flags.Var(windowSize{(*byteSize)(&options.ScrubBytesPerSecond)}, "archive-scrub-rate", "bytes a second at which those checks verify whole objects (default 128KiB)")
 }

@@ -79,37 +79,37 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for a voter's log or a follower's cache")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", "", "`DIR` for a voter's freshness marker, which no backup may include (default in "+sharedMemoryDirectory+")")
 	// It is off because it lets a file-level copy pass for the original. Turn it on only where a remount changes inode numbers.
-	// See journal/voter-assignments.md.
+	// See journal/decisions/voter-assignments.md.
 	flags.BoolVar(&config.SkipsDirectoryCheck, "skip-directory-check", false, "on a voter: do not check whether --data-dir is a copy, for file systems without stable inode numbers")
 	flags.Var((*byteSize)(&options.memory.LimitBytes), "memory-limit", "memory from which caches and queues are sized (default the cgroup's limit, or the machine's memory)")
 	flags.Var((*byteSize)(&options.memory.TailBytes), "tail-size", "memory for the newest events (default up to 64MiB on a voter, up to 256MiB on a follower, 4MiB on a gateway)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "disk space for a follower's cache")
 	// Off by default, because a follower with its own disk should cache everything. Turn it on where
-	// followers share a disk with voters, whose fsyncs it then protects; see journal/peak-load.md.
+	// followers share a disk with voters, whose fsyncs it then protects; see journal/measurements/peak-load.md.
 	flags.Var((*byteSize)(&config.CacheBytesPerSecond), "cache-write-rate", "bytes a second above which a follower skips caching (default no limit)")
 	flags.Var((*byteSize)(&config.KeyIndexBytes), "key-index-size", "disk space for a follower's index of keys")
 	// It saves a twentieth of a core at peak load, and the index's disk space. It is off so that any follower suffices for
-	// fast lookups; turn it on for most of the followers that share a machine. See journal/key-index.md.
+	// fast lookups; turn it on for most of the followers that share a machine. See journal/decisions/key-index.md.
 	flags.BoolVar(&config.OmitsKeyIndex, "no-key-index", false, "on a follower: build no index of keys, and use that of another follower")
 	flags.Var((*byteSize)(&options.memory.IndexBytes), "index-memory", "memory for a voter's request ID index (default a quarter of --memory-limit, up to 1GiB)")
 	// A pause of 900 ms then delays appends for about 100 ms instead of all of it. It is off because an isolated
-	// pause then causes an election; turn it on, on all voters, where latency matters more. See journal/adaptive-failover.md.
+	// pause then causes an election; turn it on, on all voters, where latency matters more. See journal/decisions/adaptive-failover.md.
 	flags.BoolVar(&config.ReplacesPausedLeader, "replace-paused-leader", false, "on every voter: replace a paused leader after about 100 ms instead of 1.1 s")
 	// s2 and none save CPU time at the leader and at readers. They are not the default because they need
-	// more disk and bandwidth; choose them where those are plentiful. See journal/compression.md.
+	// more disk and bandwidth; choose them where those are plentiful. See journal/decisions/compression.md.
 	flags.TextVar(&config.Codec, "compression", event.CodecZstd, "`CODEC` for the events that this voter orders as the leader: zstd, s2 or none")
 	flags.TextVar(&config.RelayMode, "relay", config.RelayMode, "on a gateway: `WHEN` to send appends through another gateway: auto (under load), always or never")
 	// 128KiB divides other producers' p99 beside a flood by three. It is not the default because it also divides one client's highest
-	// rate by three; set it where latency matters more than the upload of backlogs. See journal/admission.md.
+	// rate by three; set it where latency matters more than the upload of backlogs. See journal/decisions/admission.md.
 	flags.Var(windowSize{(*byteSize)(&config.ClientWindowBytes)}, "client-window", "appends of one client that may be on their way to the leader (default 2MiB)")
 	addArchiveFlags(flags, &config.Archive)
 	// It spares HTTP readers of a restored cluster the cluster_id parameter. It is off because a reader of the
-	// old cluster could then skip events; turn it on once none is left. See journal/restore.md.
+	// old cluster could then skip events; turn it on once none is left. See journal/decisions/restore.md.
 	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let Go, HTTP and Kafka readers resume at an offset above 0 without naming the cluster ID")
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU, or one on a gateway with little load)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
 	// It avoids stalls of tens of milliseconds while the heap grows. It is off on loopback, where voters share
-	// one machine's memory; turn it on to measure latency there. See journal/huge-page-faults.md.
+	// one machine's memory; turn it on to measure latency there. See journal/measurements/huge-page-faults.md.
 	flags.BoolVar(&options.prefaultsHeap, "prefault-heap", false, "on a voter on loopback: make up to 768 MiB of heap resident at start-up, as every other voter does")
 	options.logFormat = choice{value: "text", options: []string{"text", "json"}}
 	flags.Var(&options.logFormat, "log-format", "write each log record as key=value pairs, or as a JSON object")

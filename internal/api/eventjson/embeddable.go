@@ -24,7 +24,7 @@ const (
 //
 // One event that a reader's parser refuses would make the whole page unreadable. So this also excludes
 // what strict parsers refuse: repeated names, lone surrogates, numbers beyond float64 and deep nesting.
-// jsontext.Value.IsValid checks only the first two, and is slower; see journal/text-forms.md.
+// jsontext.Value.IsValid checks only the first two, and is slower; see journal/decisions/text-forms.md.
 func isEmbeddable(data []byte) bool { return skipValue(data, 0, 0) == len(data) }
 
 // getByte returns 0, which JSON does not contain, for an index outside data.

@@ -33,7 +33,7 @@ func buildEscapeTable() (table [256]uint64) {
 // appendEscaped appends text as the content of a JSON string. text may start or end inside a character.
 //
 // Its loop has no branch on the bytes. jsontext.AppendQuote has one, which the quotes of JSON data make
-// unpredictable; see journal/text-forms.md.
+// unpredictable; see journal/decisions/text-forms.md.
 func appendEscaped[Text string | []byte](buffer []byte, text Text) []byte {
 	length := len(buffer)
 	buffer = slices.Grow(buffer, maxEscapeBytes*len(text)+8)

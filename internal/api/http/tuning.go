@@ -69,7 +69,7 @@ const (
 	// smallBufferBytes needs no reservation together with maxSmallBodyBytes of events.
 	smallBufferBytes  = 24 << 10
 	maxSmallBodyBytes = 8<<10 - 1
-	// largeBufferBytes gives writes of 128 KiB. Those of 132 KiB cost 15% more CPU; see journal/client-budgets.md.
+	// largeBufferBytes gives writes of 128 KiB. Those of 132 KiB cost 15% more CPU; see journal/decisions/client-budgets.md.
 	largeBufferBytes = 128<<10 + maxPieceBytes
 	// maxWriteBytes must be accepted within writeTimeout.
 	maxWriteBytes = 256 << 10

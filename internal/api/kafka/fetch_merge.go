@@ -12,7 +12,7 @@ import (
 
 // A consumer with quirkMergesFetches must not get the records of one position in two responses that it may handle together.
 // A gateway therefore answers without records if it has sent them itself, or if another gateway may be serving the consumer.
-// A response that is delayed after it was sent is out of its reach; see journal/kafka-python-iterator.md.
+// A response that is delayed after it was sent is out of its reach; see journal/decisions/kafka-python-iterator.md.
 
 // renewLeadership reports whether this member is the gateway of a consumer with quirkMergesFetches, whose Fetch may wait for wait.
 func (c *connection) renewLeadership(received *request, wait time.Duration) (isLeader bool) {

@@ -13,7 +13,7 @@ import (
 
 // Every member must name the same brokers to a client. Behind a NAT or a proxy they see different addresses, so the key is the
 // client's ID. A fleet with one ID would then use one gateway. That gateway sees the fleet's hosts, and states the key as shared
-// in its BrokerState. All members then add the address to that key. See journal/kafka-routing.md.
+// in its BrokerState. All members then add the address to that key. See journal/decisions/kafka-routing.md.
 
 // routingKey selects brokers.
 type routingKey uint64

@@ -1,6 +1,6 @@
 // Package background paces a member's background work by commit latency. One speed scales the rates
 // of all classes of work: it halves while commits are slower than their baseline, and recovers while
-// they are not. journal/background-scheduler.md has the measurements.
+// they are not. journal/decisions/background-scheduler.md has the measurements.
 package background
 
 import (

@@ -10,7 +10,7 @@ import (
 )
 
 // ScaleThreads keeps GOMAXPROCS at 1 while one thread suffices, until ctx ends. With idle threads
-// the runtime wakes one for each packet. See journal/gateway-threads.md.
+// the runtime wakes one for each packet. See journal/decisions/gateway-threads.md.
 func ScaleThreads(ctx context.Context) {
 	scaler := threadScaler{limit: GetThreadLimit()}
 	defer runtime.GOMAXPROCS(scaler.limit)

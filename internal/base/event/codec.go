@@ -16,7 +16,7 @@ import (
 //	uncompressed length u32 | one S2 block, or one or more Zstandard frames
 type Codec uint8
 
-// The codecs. journal/compression.md compares them.
+// The codecs. journal/decisions/compression.md compares them.
 const (
 	CodecNone Codec = iota
 	CodecS2

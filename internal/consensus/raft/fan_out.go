@@ -7,7 +7,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 )
 
-// fanOut holds the routes of the leader's batches. journal/batch-forwarding.md compares the alternatives.
+// fanOut holds the routes of the leader's batches. journal/decisions/batch-forwarding.md compares the alternatives.
 //
 // Invariant: the forwarder of a route is in forwarders, and the route to a forwarder is direct.
 type fanOut struct {

@@ -3,7 +3,7 @@
 // All voters probe each other and exchange what they measure, so each has the same table of paths.
 // The leader transfers if a majority measures it as slower than another voter, that lasts, its own
 // load does not explain it, and the other voter stays fast in a load test of that load. A transfer starts a
-// hold-down, which all voters learn. See journal/slow-leader.md.
+// hold-down, which all voters learn. See journal/decisions/slow-leader.md.
 //
 // A Policy does no I/O, starts no goroutine and reads no clock. Package node drives it.
 package slowleader

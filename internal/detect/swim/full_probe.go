@@ -14,7 +14,7 @@ import (
 // and lists as dead those that stay silent for as long as an observer would require.
 //
 // A full probe costs several packets for each silent member, so it starts only if a random sample shows a mass
-// failure, or if the samples of two other members have. See journal/gossip-mass-failure.md.
+// failure, or if the samples of two other members have. See journal/decisions/gossip-mass-failure.md.
 // fullProbeRequest is the target of a ping whose sender's sample has shown a mass failure.
 // Version 1 ignores that field.
 const fullProbeRequest = "census"

@@ -8,7 +8,7 @@ import (
 
 // If all survivors pinged one another, a lost zone would cost them 190,000 packets within 400 ms, just when they take over
 // its clients. So only the few members that request a full probe ping everybody. After each pass they tell the others who has
-// answered. While those results arrive, the others ping the rest twice instead of six times. See journal/gossip-mass-failure.md.
+// answered. While those results arrive, the others ping the rest twice instead of six times. See journal/decisions/gossip-mass-failure.md.
 
 // memberList numbers the members for the bitmap of a result. It includes departed ones, on which views differ during a full probe.
 type memberList struct {

@@ -14,7 +14,7 @@ import (
 // median of its subjects, whose heartbeats carry theirs. Its probes go to random peers, so neither
 // one bad link nor another member's fault makes it report itself, and a fault that all share is no
 // impairment. Only round trips within its own zone count, because a steady distance is none either.
-// See journal/gossip-impairments.md.
+// See journal/decisions/gossip-impairments.md.
 
 // measurements is what a heartbeat tells about its sender, in its target, which version 1 ignores:
 //

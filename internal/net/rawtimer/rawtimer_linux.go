@@ -1,7 +1,7 @@
 // Package rawtimer is a timer that the Go runtime does not know, for deadlines that are mostly postponed.
 //
 // The runtime wakes at the original time of a postponed timer, and each of its timers wakes the monitor
-// thread twice. That was two thirds of an idle gateway's wake-ups; see journal/gossip-cost.md.
+// thread twice. That was two thirds of an idle gateway's wake-ups; see journal/decisions/gossip-cost.md.
 package rawtimer
 
 import (

@@ -61,7 +61,7 @@ func (f *fetcher) hasFailed(name string) bool {
 }
 
 // beginRequest counts a request as open until endRequest is called. Replays are not counted, so
-// they stay in rotation: their sources limit them deliberately. See journal/history-pacing.md.
+// they stay in rotation: their sources limit them deliberately. See journal/decisions/history-pacing.md.
 func (f *fetcher) beginRequest(source feedplan.Source, priority feedplan.Priority) (endRequest func(hasBatches bool)) {
 	if priority == feedplan.PriorityReplay {
 		return func(bool) {}

@@ -11,7 +11,7 @@ import (
 
 // receiver is the state of the goroutine that serves one subscription. A proven watch is a standby:
 // it becomes a feed in one round trip, where a new connection and its proof take eleven.
-// See journal/parent-selection.md.
+// See journal/decisions/parent-selection.md.
 type receiver struct {
 	cancel context.CancelFunc
 

@@ -14,7 +14,7 @@ import (
 
 // sharedFetcher lets readers at nearby positions use one transfer from other members. After a
 // follower has skipped to the log position, each of its readers would otherwise fetch the whole gap.
-// See journal/reader-convergence.md.
+// See journal/decisions/reader-convergence.md.
 type sharedFetcher struct {
 	fetchBatches func(context.Context, fetchRequest) ([]event.Batch, error)
 	maxBytes     int

@@ -17,7 +17,7 @@ import (
 // A member's data directory may come from a clone with the same cluster ID, and a range of batches is consistent in
 // any history. Each request therefore has an anchor: a log position that this cluster committed, at or after
 // the requested batches. A checksum covers the whole log before it, so a source that holds the
-// anchor holds only this cluster's batches through it. See journal/source-proofs.md.
+// anchor holds only this cluster's batches through it. See journal/decisions/source-proofs.md.
 
 var errUnproven = errors.New("it cannot show that its log leads to a position that this cluster committed")
 

@@ -6,7 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// journal/key-index.md has the measurements behind these values.
+// journal/decisions/key-index.md has the measurements behind these values.
 
 // DefaultMaxBytes fits the merge of the largest run, whose inputs and output take about 24 GiB each.
 const DefaultMaxBytes = 64 * humanize.GiByte

@@ -37,7 +37,7 @@ type Selection struct {
 
 // ParentSelector chooses the feed's source. It watches the log positions of the best alternatives, and times
 // how long the parent takes to deliver what they have. When phi of that lag is high, a candidate
-// streams beside the parent, and replaces it only by delivering first. See journal/parent-selection.md.
+// streams beside the parent, and replaces it only by delivering first. See journal/decisions/parent-selection.md.
 type ParentSelector struct {
 	// alternatives is the ranking, which includes the parent unless that has left it.
 	alternatives []*alternative

@@ -138,7 +138,7 @@ const (
 	maxJoinedBytes = 1 << 20
 	// While the consumer waits, the first 1/priorityRangeDivisor of the queries that fit the memory bound
 	// may evict later results. With batches of very uneven sizes, those results would otherwise fill the
-	// bound and leave one query in flight. See journal/lagging-voters.md.
+	// bound and leave one query in flight. See journal/decisions/lagging-voters.md.
 	priorityRangeDivisor = 4
 )
 

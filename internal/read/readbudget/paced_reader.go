@@ -24,7 +24,7 @@ type PacedLog interface {
 
 // PacedReader puts a voter's commits before its scans and replays. Those share
 // the rate of background.ClassScan in the order of their requests. Go has no thread priorities, so a few unpaced scans
-// would add a time slice to every step of a commit. See journal/background-scheduler.md.
+// would add a time slice to every step of a commit. See journal/decisions/background-scheduler.md.
 type PacedReader struct {
 	log       PacedLog
 	scheduler *background.Scheduler

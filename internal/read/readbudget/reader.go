@@ -2,7 +2,7 @@
 // stored batches, their decompressed payloads, a filter's selection and the API's buffers.
 //
 // A reader whose page does not fit discards it, waits in a queue, and reads it again. It thus holds
-// nothing while it waits. See journal/client-budgets.md.
+// nothing while it waits. See journal/decisions/client-budgets.md.
 package readbudget
 
 import (

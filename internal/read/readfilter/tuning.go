@@ -2,7 +2,7 @@ package readfilter
 
 import "time"
 
-// journal/shared-decoding.md has the measurements behind these values.
+// journal/decisions/shared-decoding.md has the measurements behind these values.
 const (
 	// maxScanBytes and maxScanDuration bound one read's work, in uncompressed batches and in
 	// time beyond its wait. The reader continues from the position that it reached.

@@ -14,7 +14,7 @@ func newNativeConfig() *tls.Config {
 
 func newDialConfig(verifyServer func(certificates []*x509.Certificate, now time.Time) error) *tls.Config {
 	config := newNativeConfig()
-	// P-256 is Go's cheapest key exchange, and the default adds ML-KEM to X25519; see journal/tls-storm.md.
+	// P-256 is Go's cheapest key exchange, and the default adds ML-KEM to X25519; see journal/decisions/tls-storm.md.
 	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	// VerifyConnection replaces the default verification, which requires a host name.
 	config.InsecureSkipVerify = true

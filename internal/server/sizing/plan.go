@@ -1,5 +1,5 @@
 // Package sizing divides a member's memory limit among its caches, queues and garbage collector.
-// journal/memory-limits.md has the measurements.
+// journal/decisions/memory-limits.md has the measurements.
 package sizing
 
 import (

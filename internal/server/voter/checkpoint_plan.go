@@ -38,7 +38,7 @@ func (s *catchUpState) hasGap() bool { return !isContinuedByPeers(s.commitIndex,
 
 // checkpointPlanner decides how a voter crosses the gap between its log and the other voters'
 // disks: by a replay, in which the ordinary catch-up's sources read the archive, or by a checkpoint.
-// See journal/lagging-voters.md.
+// See journal/decisions/lagging-voters.md.
 type checkpointPlanner struct {
 	// isReplaying lasts until the voter has caught up or the replay stalls or diverges. It is true
 	// after an installation: sources remove segments during every copy, so another would leave another gap.

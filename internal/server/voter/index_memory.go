@@ -9,7 +9,7 @@ import (
 )
 
 // listIndexMemoryWarnings reports index reads that the page cache hides until a failover. Only the
-// leader looks up request IDs, so its successor's cache is cold. See journal/index-at-scale.md.
+// leader looks up request IDs, so its successor's cache is cold. See journal/decisions/index-at-scale.md.
 func listIndexMemoryWarnings(cost dedup.ReadCost, memoryLimitBytes int64) []string {
 	if cost.ReadsPerID < minWarnedReadsPerID || cost.MissingMemoryBytes == 0 || cost.MissingMemoryBytes > memoryLimitBytes/memoryLimitDivisor {
 		return nil

@@ -122,6 +122,6 @@ const (
 	// already durable, so abandoning the others loses nothing.
 	diskShutdownTimeout = 3 * time.Second
 	// ampleThreadCount threads serve peak load with small batches and a packet for each append. A voter
-	// with fewer merges both. See journal/small-voters.md.
+	// with fewer merges both. See journal/measurements/small-voters.md.
 	ampleThreadCount = 4
 )

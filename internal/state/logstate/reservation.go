@@ -17,7 +17,7 @@ import (
 
 // A ticket is stale once its key has changed, so a writer that is further away than the time between another's writes never
 // succeeds. It therefore reserves the key: the leader delays the other writes of that key until the reserved one is decided.
-// Reservations are only in the leader's memory, and no promise depends on them. See journal/cursor-reservations.md.
+// Reservations are only in the leader's memory, and no promise depends on them. See journal/decisions/cursor-reservations.md.
 const (
 	// maxReservationDuration leaves a delayed write half of its timeout.
 	maxReservationDuration = service.DefaultTimeout / 2

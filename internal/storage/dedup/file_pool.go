@@ -7,7 +7,7 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-// filePool keeps run files open between lookups, which saves 7 µs a read. See journal/soak.md.
+// filePool keeps run files open between lookups, which saves 7 µs a read. See journal/measurements/soak.md.
 type filePool struct {
 	// mutex is never held during I/O.
 	mutex sync.Mutex

@@ -13,7 +13,7 @@ const (
 	minMappedBytes = 256 << 10
 	// minHugePageBytes keeps tables and small filters, which all voters allocate at once every few
 	// seconds, on small pages. On a virtual machine the first touch of a huge page can occupy a CPU
-	// for 30 ms. See journal/huge-page-faults.md.
+	// for 30 ms. See journal/measurements/huge-page-faults.md.
 	minHugePageBytes = 2 * maxTableBytes
 	// DefaultDigestBytes holds the digests of 8.4 million events, or two minutes of peak load.
 	DefaultDigestBytes = 128 << 20
@@ -65,7 +65,7 @@ const (
 	// merges before the next flush. Otherwise no merge would advance during a rebuild, when a table is always sealed.
 	minBacklogRunCount     = 32
 	mergeStepsPerFlushStep = 8
-	// From a backlog of minParallelBacklog, jobs advance in parallel, by up to parallelStepCount steps each. See journal/index-throughput.md.
+	// From a backlog of minParallelBacklog, jobs advance in parallel, by up to parallelStepCount steps each. See journal/decisions/index-throughput.md.
 	minParallelBacklog = 3
 	parallelStepCount  = 4
 	// maxRewriteRatio bounds write amplification: a run is rewritten to absorb smaller runs
@@ -79,7 +79,7 @@ const (
 	minSplitTableCount = 256
 )
 
-// The archived index. See journal/archived-index.md.
+// The archived index. See journal/decisions/archived-index.md.
 const (
 	// summaryLayerCount filter layers pass 8 in 10,000 absent hashes, and the fingerprints 1 in 8,000 of those.
 	// Together they take 30.9 bits an entry.

@@ -21,7 +21,7 @@ func NewPacedOS(waitForTurn func(byteCount int)) FS {
 
 // DeallocateGradually calls remove, which removes the files at paths. If fileSystem is from NewPacedOS,
 // it frees their blocks in small steps in the background. With online discard, freeing 32 MiB at once
-// stalls every write to the disk for about 10 ms. See journal/archive.md.
+// stalls every write to the disk for about 10 ms. See journal/decisions/archive.md.
 //
 // Unless remove syncs the directory, a crash can restore a truncated file.
 func DeallocateGradually(fileSystem FS, paths []string, remove func() error) error {

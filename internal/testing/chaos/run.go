@@ -54,7 +54,7 @@ type Config struct {
 	// VoterLimits holds each voter to a part of the machine.
 	VoterLimits localcluster.VoterLimits
 	// HealsWithoutLoad ends the load with the steps, which shortens a run at peak load by 3 s or more. It is off because
-	// the recovery is then not tested under load. Turn it on to repeat measurements; see journal/waits-at-peak-load.md.
+	// the recovery is then not tested under load. Turn it on to repeat measurements; see journal/measurements/waits-at-peak-load.md.
 	HealsWithoutLoad bool
 	// IsSecure runs the cluster with TLS and tokens.
 	IsSecure bool

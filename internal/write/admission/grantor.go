@@ -124,7 +124,7 @@ func (g *Grantor) getTargetResidence(now clock.Instant) time.Duration {
 }
 
 // getMaxBacklogBytes keeps a fast leader's queue from filling within the target residence. A refusal costs the leader most of
-// an append's work, and frees the sender's credit at once, so refusals would take its CPUs. See journal/tenfold-load.md.
+// an append's work, and frees the sender's credit at once, so refusals would take its CPUs. See journal/measurements/tenfold-load.md.
 func (g *Grantor) getMaxBacklogBytes(now clock.Instant) float64 {
 	switch {
 	case g.MaxPendingBytes == 0:

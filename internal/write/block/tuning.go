@@ -14,7 +14,7 @@ const (
 	MaxTimeout = 24 * time.Hour
 )
 
-// Compression; see journal/blocks.md.
+// Compression; see journal/decisions/blocks.md.
 const (
 	// A frame ends after frameEventCount events and minFrameBytes, and a smaller rest joins the last frame. Larger frames
 	// would be smaller, but the leader compresses a frame again if it drops one of its appends, or has to look one up.

@@ -9,7 +9,7 @@ import (
 
 // SelectStandbyRelay is SelectRelay while the leader is not busy. A sudden peak fills the leader's
 // queues before it can tell hundreds of gateways, so each keeps a connection to its relay and
-// decides by its own rate. A false positive costs one round trip; see journal/relay-topology.md.
+// decides by its own rate. A false positive costs one round trip; see journal/decisions/relay-topology.md.
 func SelectStandbyRelay(self string, gateways, zonePeers []service.Endpoint, avoidedNames ...string) service.Endpoint {
 	if len(gateways) <= maxRelayCount {
 		return service.Endpoint{}

@@ -14,7 +14,7 @@ import (
 )
 
 // inbox takes the frequent inputs of many goroutines while Client.mutex is locked. Waiting for it would form a convoy: once
-// one goroutine has waited 1 ms, sync.Mutex passes ownership in order, and each input costs a wake-up. See journal/blocks.md.
+// one goroutine has waited 1 ms, sync.Mutex passes ownership in order, and each input costs a wake-up. See journal/decisions/blocks.md.
 type inbox struct {
 	newest atomic.Pointer[inboxInput]
 	// byteCount covers the appends. It may exceed maxInboxBytes by one input for each concurrent caller.

@@ -23,7 +23,7 @@ import (
 // RelayMode is when a gateway sends its appends through a relay.
 type RelayMode uint8
 
-// The modes. journal/relays.md compares them.
+// The modes. journal/decisions/relays.md compares them.
 const (
 	// RelayAuto uses a relay while the leader is on another host, and is busy or about to be.
 	RelayAuto RelayMode = iota

@@ -3,7 +3,7 @@
 //
 // Go collects a small heap after every 4 MiB, which is hundreds of times a second during a replay.
 // It then returns the freed pages to the kernel, so that every buffer is faulted in again.
-// The buffers belong to their reader, and cannot be pooled. journal/read-throughput.md has the figures.
+// The buffers belong to their reader, and cannot be pooled. journal/measurements/read-throughput.md has the figures.
 package ballast
 
 import (

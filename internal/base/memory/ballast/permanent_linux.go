@@ -11,10 +11,10 @@ import (
 
 // PrepareHeap makes garbage collections rare, and puts the heap on huge pages. byteCount is added to the garbage
 // that accumulates between two collections; unlike a higher GOGC, it does not multiply a heap that is large already.
-// The caller keeps ballast reachable; it is never written, so it occupies no memory. journal/commit-path.md has the measurements.
+// The caller keeps ballast reachable; it is never written, so it occupies no memory. journal/decisions/commit-path.md has the measurements.
 //
 // With coversPeak, twice byteCount becomes resident at once, and the heap beyond it gets no advice,
-// because faults of huge pages delay commits even from another thread. See journal/huge-page-faults.md.
+// because faults of huge pages delay commits even from another thread. See journal/measurements/huge-page-faults.md.
 func PrepareHeap(byteCount int, coversPeak bool) (ballast []byte) {
 	// The runtime zeroes all of an allocation that starts on a used page, and a collection could leave one behind the ballast.
 	gcPercent := debug.SetGCPercent(-1)

@@ -1,5 +1,5 @@
 // Package prefetch loads objects into the CPU's cache. In a loop of nothing else the cache misses overlap,
-// where code that uses one object after another waits for each of them. See journal/leader-clients.md.
+// where code that uses one object after another waits for each of them. See journal/decisions/leader-clients.md.
 package prefetch
 
 import (

@@ -20,7 +20,7 @@ type queuedBlock struct {
 // blockQueue is a FIFO queue without a mutex, for many producers and one consumer.
 //
 // A mutex would form a convoy. Once one goroutine has waited 1 ms, sync.Mutex passes ownership
-// in order, so each block of a backlog costs a goroutine wake-up. See journal/leader-throughput.md.
+// in order, so each block of a backlog costs a goroutine wake-up. See journal/decisions/leader-throughput.md.
 type blockQueue struct {
 	// maxBytes may be exceeded by one block for each concurrent producer.
 	maxBytes int64
