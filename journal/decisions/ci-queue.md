@@ -49,3 +49,6 @@ the finished jobs' CPU time over their recorded CPU time, and the time that the 
 The output of three failures was lost in the middle of the log, so the runner now repeats the start of each failure at the end.
 
 A profile of four small cases shows where their CPU time goes: 95% is in the members, of which 17% is the first touch of their heaps, and most of the rest is timers and heartbeats of idle clusters. Python takes 4%.
+
+The planted bug `sync-is-reported-for-queued-writes` went undetected in one full run, and in 1 of 12 runs by itself. We believe that its test then continued the fsync call of a write from the cluster's start, and not that of its append.
+The test now has four rounds. It detected the bug in 36 of 36 runs, five of them in the second round.

@@ -102,15 +102,20 @@ func TestAppendIsNeitherAcknowledgedNorVisibleBeforeItsSync(t *testing.T) {
 func TestSyncDoesNotCoverAppendsThatArrivedDuringIt(t *testing.T) {
 	t.Parallel()
 	cluster := startSyncFaultCluster(t)
-	cluster.setSyncMode(fsyncfault.Stall)
-	cluster.appendUntilSyncsStall("before-sync")
-	cluster.requireNoAcknowledgement("during-sync")
-	for _, injector := range cluster.injectors {
-		injector.ContinueStalledCalls()
+	// The fsync call that a round continues can belong to another write than the first append's. That round shows nothing.
+	const roundCount = 4
+	for round := range roundCount {
+		earlierID, laterID := fmt.Sprint("before-sync-", round), fmt.Sprint("during-sync-", round)
+		cluster.setSyncMode(fsyncfault.Stall)
+		cluster.appendUntilSyncsStall(earlierID)
+		cluster.requireNoAcknowledgement(laterID)
+		for _, injector := range cluster.injectors {
+			injector.ContinueStalledCalls()
+		}
+		cluster.appendUntilSyncsStall(laterID)
+		cluster.setSyncMode(fsyncfault.Pass)
+		requireNoError(t, cluster.appendEvent(laterID, waitTimeout))
 	}
-	cluster.appendUntilSyncsStall("during-sync")
-	cluster.setSyncMode(fsyncfault.Pass)
-	requireNoError(t, cluster.appendEvent("during-sync", waitTimeout))
 }
 
 func TestFailedSyncStopsTheVoterAndAcknowledgesNothing(t *testing.T) {
