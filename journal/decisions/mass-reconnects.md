@@ -51,6 +51,22 @@ The runs after the changes also skipped the key exchange for a peer that had clo
 **`reconnect-storm` still fails at peak load.** In one run, 3,710 appends failed, the backlog was 6.4 s, and connected Go clients waited for up to 11.4 s. The run before it had failed appends too,
 and was interrupted before its figures. There was no election or false death. The machine was full: the storm's generators took 8 cores, and the peak load's own generator fell from 5 cores to 2.
 
+### Pacing, which is not merged
+
+The alternative replaces the [refusal of late handshakes](tls-storm.md#refusing-late-handshakes). Once a ClientHello has waited 20 ms for the process, the gate stays closed after each
+client's handshake for four times that wait, at most 500 ms. The first 2 s of those delays are waived. Three alternating runs each, on one machine:
+
+| | Refusal | Pacing |
+|---|---|---|
+| Storm generators report failed appends | In 3 runs | In none |
+| Failed appends in all; backlog, s | Unknown; 209, 5.2; 5,787, 6.6 | Unknown |
+| The gateways' cores for TLS handshakes | 2.7, 2.8, 2.4 | 1.9, 2.0, 1.8 |
+| The gateways' cores for appends, without the scheduler | 5.1, 5.0, 5.5 | 6.0, 6.1, 6.4 |
+| Withheld CPU seconds | 76, 3, 9 | 12, 1, 2 |
+
+A time limit of 50 s ended four runs before they wrote their figures. So the backlog, the peak load's failures and the time to connect are unknown with pacing.
+It has a risk that was not tested: it also slows the handshakes of a member that other processes starve, and that has no appends to protect.
+
 ## An idle connection
 
 With 5,000 TLS connections at a gateway, each held 8.2 KiB of stack and 7.3 KiB of live heap, and added about 24 KiB to the resident size.
