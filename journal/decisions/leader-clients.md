@@ -32,10 +32,27 @@ Change 2 needs change 1, because no step could start while another was hashed. T
 
 ## Why not shards
 
-They add little to the four changes. Each shard is a further member with its own connections to all voters, a quarter of the memory and its own end offset, and only voters with 16 threads would run that code.
+They add little to the four changes at that rate, and were not run at a higher one. Each shard is a further member with its own connections to all voters, a quarter of the memory and its own end offset, and only voters with 16 threads would run that code.
 
 ## Wrong guesses
 
 - That the serial hashing was the limit. Removing it alone gained a tenth.
 - That the queue needed state for each run instead of each append. The same state costs a third when it stays on one core.
 - Eight CPUs of a busy host decided nothing. At 250,000 offered, main had a p99 of 154 ms in one run and 9,238 ms in the next, and the changed builds 471 to 9,628 ms.
+
+## Above capacity
+
+The target of 2,000,000 a second at a p99 of 50 ms is **missed**. These runs alternated, and all were verified. The CPUs waited 0.2 to 7.5 s for the host.
+
+| Offered | Build | Thousands a second | p99, ms | Failed appends, thousands |
+|---|---|---|---|---|
+| 1,100,000 | Before blocks | 640, 787, 854 | 6,097, 3,558, 3,832 | 0 |
+| 1,100,000 | All four changes (`8cef4a88`) | 1,058, 763, 856 | 347, 3,807, 2,996 | 0 |
+| 1,300,000 | The same | 955, 887, 824 | 4,295, 4,714, 5,935 | 0 |
+| 2,000,000 | The same | 877, 917, 933 | 8,859 in the second run; none was reported in the others | 129, 22, 75 |
+
+So the regression is gone, but at 1,100,000 the two builds' ranges overlap. Once a backlog forms, goodput falls to 72 to 90% of the best run's.
+The queue's goroutine and the sequencer's then each use 0.8 to 0.97 cores, and garbage collection takes two to three times as much as in that run.
+Millions of attempts are refused and sent again. The backlog probably exceeds the caches and both free lists, but that was not measured.
+
+Not tried: one table for ordered and committed IDs, `RecordCommitted` on another goroutine, and a smaller backlog inside the member, which would leave it in the clients' sockets.
