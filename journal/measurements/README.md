@@ -21,3 +21,4 @@ Each entry has the figures of its time. [docs/performance.md](../../docs/perform
 - [soak](soak.md): Measuring growth, the leaks found, and an hour of faults at peak load on 18 machines
 - [failure-scenarios](failure-scenarios.md): Measuring failure detection and catch-up
 - [cost-of-fixes](cost-of-fixes.md): What the fixes after v0.2.0 cost at peak load
+- [one-machine-with-blocks](one-machine-with-blocks.md): Rates and waits on one machine, with blocks, beside v0.3.0

@@ -121,6 +121,19 @@ Groups of 1 MiB would cap a voter with syncs of 8 ms at 130 MB/s. The limit now 
   The [existing detection](../decisions/batch-forwarding.md) had already switched to two copies in each of those runs. A fixed rate would only be wrong on faster links.
 - **CUBIC instead of BBR** carried 164 against 152 MB/s on one stream, and changed nothing that we could see at 350,000 a second.
 
+## The same on better machines
+
+`d860bc2a` ran with the same method on another set of machines, where one stream carried 179 MB/s. Every run was verified, and no append failed.
+
+| Offered a second | Stored a second | p50; p99, ms | Leader's cores: idle; withheld |
+|---|---|---|---|
+| 550,000 for 12 s | 547,000 | 39; 110 | 2.1; 0.3 |
+| 550,000 for 60 s | 513,000 | 2,720; 12,937 | 1.6; 1.0 |
+| 700,000 for 12 s | 697,000 | 72; 572 | 1.9; 0.0 |
+| 700,000 for 12 s | 672,000 | 101; 1,617 | 1.6; 0.1 |
+
+The capacity of 550,000 was therefore a property of the first machines. Here the leader's CPU time is the limit, and each core that its hypervisor withheld cost 73,000 appends a second.
+
 ## What stands in the way
 
 1. One stream to each voter. Four carried 1.8 times as much, but the receiver must restore the order of the leader's messages. That is not built. The feed has the same limit.
