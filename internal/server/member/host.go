@@ -10,6 +10,7 @@ import (
 	kafkaapi "github.com/quorlog/quorlog/internal/api/kafka"
 	"github.com/quorlog/quorlog/internal/api/metrics"
 	"github.com/quorlog/quorlog/internal/base/background"
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/detect/gossip"
@@ -107,6 +108,9 @@ func Open(config Config) (*Host, error) {
 	}
 	if config.Role == service.RoleGateway {
 		uplinkConfig.ReportSlowness, uplinkConfig.MaySuspendProcess = h.reportSlowness, true
+	}
+	if config.Role == service.RoleVoter {
+		uplinkConfig.ShardCount = uplink.GetShardCount(budget.GetThreadLimit())
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)
 	h.State = logstate.NewClient(h.Uplink)

@@ -85,6 +85,9 @@ func (c *Client) updateTableLocked(update func(*voterTable)) {
 
 // replaceAssignments takes the table of this voter's own replica.
 func (c *Client) replaceAssignments(assignments service.VoterAssignments) {
+	for _, shard := range c.shards {
+		shard.replaceAssignments(assignments)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updateTableLocked(func(table *voterTable) { table.assignments = assignments })

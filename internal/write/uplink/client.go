@@ -37,7 +37,9 @@ type ClientConfig struct {
 	// MaxPendingBytes and ClientWindowBytes are as in forward.Config.
 	MaxPendingBytes   int
 	ClientWindowBytes int
-	RelayMode         RelayMode
+	// ShardCount, if above 1, divides the appends and MaxPendingBytes among that many queues. It requires IsVoter.
+	ShardCount int
+	RelayMode  RelayMode
 	// MaySuspendProcess lets a process with one thread sleep between its steps under load. It suits gateways, which have no other urgent work.
 	MaySuspendProcess bool
 	Logger            *slog.Logger
@@ -50,7 +52,9 @@ type Client struct {
 	receiptKey    block.ReceiptKey
 	votersChanged notify.Signal
 	confirmations confirmationRounds
-	inbox         inbox
+	// shards holds the shards other than this Client. It is immutable.
+	shards []*Client
+	inbox  inbox
 	// logStart is nil until the log is trimmed.
 	logStart atomic.Pointer[event.LogPosition]
 	// log is nil until SetLog.
@@ -87,8 +91,17 @@ func (f outcomeCompletion) complete(outcome forward.Outcome) { f(outcome) }
 
 // NewClient returns a Client that holds requests until Run has connected it.
 func NewClient(config ClientConfig) *Client {
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, forward.DefaultMaxPendingBytes) / max(config.ShardCount, 1)
+	c := newShard(config)
+	config.Logger = slog.New(slog.DiscardHandler) // The first shard reports the same events.
+	for range config.ShardCount - 1 {
+		c.shards = append(c.shards, newShard(config))
+	}
+	return c
+}
+
+func newShard(config ClientConfig) *Client {
 	receiptKey := generateReceiptKey()
-	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, forward.DefaultMaxPendingBytes)
 	forwarderConfig := forward.Config{MaxPendingBytes: config.MaxPendingBytes, ClientWindowBytes: config.ClientWindowBytes, Seed: rand.Uint64(), ReceiptKey: receiptKey}
 	return &Client{
 		config:        config,
@@ -103,7 +116,12 @@ func NewClient(config ClientConfig) *Client {
 }
 
 // SetLog must precede Run, and is required on a voter.
-func (c *Client) SetLog(log CommittedLog) { c.log = log }
+func (c *Client) SetLog(log CommittedLog) {
+	c.log = log
+	for _, shard := range c.shards {
+		shard.SetLog(log)
+	}
+}
 
 // Run keeps a connection to every voter until ctx ends. It then fails the pending requests.
 func (c *Client) Run(ctx context.Context) {
@@ -118,6 +136,9 @@ func (c *Client) Run(ctx context.Context) {
 	timer.Reset(0)
 	var peers sync.WaitGroup
 	defer peers.Wait()
+	for _, shard := range c.shards {
+		peers.Go(func() { shard.Run(ctx) })
+	}
 	peers.Go(func() { c.maintainRelayConnection(ctx) })
 	peers.Go(func() { c.runSteps(ctx) })
 	c.RefreshVoters()
@@ -141,10 +162,20 @@ func (c *Client) handleTimer() {
 }
 
 // Close fails the pending requests and all later ones. An append that may commit gets problem.OutcomeUnknown.
-func (c *Client) Close() { c.applyInput(func(now clock.Instant) { c.forwarder.Close(now) }) }
+func (c *Client) Close() {
+	c.applyInput(func(now clock.Instant) { c.forwarder.Close(now) })
+	for _, shard := range c.shards {
+		shard.Close()
+	}
+}
 
 // RefreshVoters makes the client redial disconnected voters at once. It never blocks.
-func (c *Client) RefreshVoters() { c.votersChanged.Notify() }
+func (c *Client) RefreshVoters() {
+	c.votersChanged.Notify()
+	for _, shard := range c.shards {
+		shard.RefreshVoters()
+	}
+}
 
 // Append implements service.Appender. An append that was resent after a failure can get
 // Receipt.Duplicate from its own first copy; see the outcomes in package forward.

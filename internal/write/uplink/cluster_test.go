@@ -111,8 +111,13 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 }
 
 func (c *testCluster) newClient(name string, gateways ...service.Endpoint) *Client {
+	return c.newShardedClient(name, 1, gateways...)
+}
+
+func (c *testCluster) newShardedClient(name string, shardCount int, gateways ...service.Endpoint) *Client {
 	client := NewClient(ClientConfig{
-		Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger,
+		ShardCount: shardCount,
+		Dialer:     transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger,
 		ListGateways: func() (_, _ []service.Endpoint) { return gateways, nil }, RelayMode: RelayAlways,
 	})
 	_ = client.config.Dialer.Identity.AdoptClusterID(testClusterID)

@@ -134,6 +134,9 @@ func (w *deferredWork) flushAndComplete() {
 }
 
 func (c *Client) setLocalServer(server *Server) {
+	for _, shard := range c.shards {
+		shard.setLocalServer(server)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.localServer = server

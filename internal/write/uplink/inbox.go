@@ -51,6 +51,7 @@ func (c *Client) AppendInChain(request event.Append, position chain.Position, de
 // AppendAll implements chain.BulkAppender. The appends of one goroutine keep their order.
 // While the inbox is full it delays its caller, so that the backlog stays in the clients' sockets.
 func (c *Client) AppendAll(requests []chain.Request) {
+	c = c.selectShard(requests)
 	// A reader with a backlog never blocks. Replies and writes would get one turn for each time slice of all such readers, and appends would expire here.
 	if len(requests) >= backlogAppendCount {
 		defer runtime.Gosched()

@@ -64,6 +64,9 @@ const (
 	burstInterval = 100 * time.Microsecond
 	// voterClockWindow is how long a voter's fastest statement of its clock counts at least. Clocks drift by milliseconds in that time.
 	voterClockWindow = 10 * time.Second
+	// A voter with fewer than minShardedThreadCount threads lacks the CPU time to fill a second shard.
+	minShardedThreadCount = 16
+	voterShardCount       = 4
 	// maxInboxBytes bounds the appends that wait for Client.mutex. Beyond it, their callers sleep for fullInboxDelay.
 	maxInboxBytes  = 4 << 20
 	fullInboxDelay = time.Millisecond
