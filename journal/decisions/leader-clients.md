@@ -32,7 +32,7 @@ Change 2 needs change 1, because no step could start while another was hashed. T
 
 ## Why not shards
 
-They add little to the four changes at that rate, and were not run at a higher one. Each shard is a further member with its own connections to all voters, a quarter of the memory and its own end offset, and only voters with 16 threads would run that code.
+Commit `943a9682` has that design. They add little to the four changes at that rate, and were not run at a higher one. Each shard is a further member with its own connections to all voters, a quarter of the memory and its own end offset, and only voters with 16 threads would run that code.
 
 ## Wrong guesses
 
