@@ -8,7 +8,7 @@ from harness import expect, poll_until, require, start_process
 from lib_kafka import read_lines
 
 JAR_DIRECTORY = Path(os.environ.get("KAFKA_JAVA_DIRECTORY") or Path(pwd.getpwuid(os.getuid()).pw_dir, ".cache/quorlog-ci/kafka-java-3.6.0"))
-SOURCE_PATH = Path(__file__).resolve().parent / "programs/java_clients/Clients.java"
+SOURCE_PATH = Path(__file__).resolve().parents[1] / "programs/java_clients/Clients.java"
 COOPERATIVE = "partition.assignment.strategy=org.apache.kafka.clients.consumer.CooperativeStickyAssignor"
 
 

@@ -12,7 +12,7 @@ from harness import (QUORLOG, Cluster, Server, create_archive_flags, expect, pol
                      stop_processes, wait_until)
 from lib_known import copy_directory, set_voter_count
 
-DOCS_DIRECTORY = Path(__file__).resolve().parents[3] / "docs"
+DOCS_DIRECTORY = Path(__file__).resolve().parents[4] / "docs"
 
 
 def read_blocks(page):

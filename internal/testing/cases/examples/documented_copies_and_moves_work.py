@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import QUORLOG, Cluster, are_ready, expect, run_case, run_command, run_required, start_members, stop_members, wait_until
 
-DOCS_DIRECTORY = Path(__file__).resolve().parents[3] / "docs"
+DOCS_DIRECTORY = Path(__file__).resolve().parents[4] / "docs"
 
 
 def list_blocks(page_name):
