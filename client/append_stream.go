@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/intrusive"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
@@ -58,7 +59,7 @@ func (a *pendingAppend) getOutcome() (Receipt, error) {
 // appendStream is appends that are sent in order and share their retries: those of a Producer,
 // or the one of a call of Client.Append. The sender's mutex guards it.
 type appendStream struct {
-	streamLink
+	link intrusive.Link[appendStream]
 	// producer is nil for a call, and ctx is nil for a Producer.
 	producer *Producer
 	ctx      context.Context
@@ -176,4 +177,15 @@ func (a *appendStream) findStopReason(now time.Time) error {
 // describeFailure does not wrap failure, because its outcome belongs to another append.
 func (a *appendStream) describeFailure() error {
 	return fmt.Errorf("%w: %s", ErrProducerFailed, a.failure.Error())
+}
+
+type streamList = intrusive.List[appendStream]
+
+// moveTo makes the stream the last of target, unless it is in target already. With nil it leaves its list.
+func (a *appendStream) moveTo(target *streamList) {
+	if a.link.GetList() != target {
+		if a.link.Remove(); target != nil {
+			target.PushBack(a, &a.link)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -151,13 +152,13 @@ func (s *sender) reportFirstLocked(stream *appendStream, now time.Time) {
 // oldest has waited about as long as callers do. In a backlog, every call would otherwise be sent just before its
 // caller leaves. The newest is then taken, until the oldest has ended or has shown that its caller waits longer.
 func (s *sender) selectStreamLocked(now time.Time) *appendStream {
-	oldest := s.readyCalls.first
+	oldest := s.readyCalls.GetFirst()
 	s.isProducerNext = !s.isProducerNext
-	if oldest == nil || s.isProducerNext && s.readyProducers.first != nil {
-		return s.readyProducers.first
+	if oldest == nil || s.isProducerNext && s.readyProducers.GetFirst() != nil {
+		return s.readyProducers.GetFirst()
 	}
 	if age := now.Sub(oldest.startTime); age > s.abandonmentAge/2 && age/2 < s.abandonmentAge {
-		return s.readyCalls.last
+		return s.readyCalls.GetLast()
 	}
 	return oldest
 }
@@ -165,7 +166,7 @@ func (s *sender) selectStreamLocked(now time.Time) *appendStream {
 // sendDueLocked returns the session to flush, or nil.
 func (s *sender) sendDueLocked(current *session, now time.Time) (used *session) {
 	s.releaseRetriesLocked(now)
-	for s.readyCalls.first != nil || s.readyProducers.first != nil {
+	for s.readyCalls.GetFirst() != nil || s.readyProducers.GetFirst() != nil {
 		if current == nil {
 			used.flushCalls()
 			if current = s.client.sessions.loadAppendSession(); current == nil {
@@ -178,7 +179,7 @@ func (s *sender) sendDueLocked(current *session, now time.Time) (used *session) 
 			break
 		}
 		stream := s.selectStreamLocked(now)
-		if s.updateStreamLocked(stream, now); stream.list != &s.readyCalls && stream.list != &s.readyProducers {
+		if s.updateStreamLocked(stream, now); stream.link.GetList() != &s.readyCalls && stream.link.GetList() != &s.readyProducers {
 			continue
 		}
 		if used = current; s.sendNextLocked(stream, current, nil, now) != nil {
@@ -268,7 +269,7 @@ func (s *sender) recordResultLocked(pending *pendingAppend, number int, receipt 
 
 // releaseRetriesLocked spends the retry budget on the streams that wait for it.
 func (s *sender) releaseRetriesLocked(now time.Time) {
-	for stream := s.awaitingBudget.first; stream != nil; stream = s.awaitingBudget.first {
+	for stream := s.awaitingBudget.GetFirst(); stream != nil; stream = s.awaitingBudget.GetFirst() {
 		if s.retryCount > 0 {
 			s.retryCount--
 		} else if now.Before(s.nextRetryTime) {
@@ -278,7 +279,7 @@ func (s *sender) releaseRetriesLocked(now time.Time) {
 			time.AfterFunc(retryInterval, s.processInbox)
 		}
 		stream.needsBudget = false
-		if s.updateStreamLocked(stream, now); stream.list == nil {
+		if s.updateStreamLocked(stream, now); stream.link.GetList() == nil {
 			s.retryCount++ // The stream has ended instead.
 		}
 	}
@@ -297,7 +298,7 @@ func (s *sender) startConnectingLocked() {
 		s.runAndUnlock(opened, func(now time.Time) {
 			s.isConnecting = false
 			if err != nil {
-				for _, stream := range s.readyProducers.appendStreams(s.readyCalls.appendStreams(nil)) {
+				for _, stream := range slices.AppendSeq(slices.Collect(s.readyCalls.IterateElements), s.readyProducers.IterateElements) {
 					_ = s.sendNextLocked(stream, nil, err, now) // It returns err.
 				}
 			}
@@ -310,8 +311,8 @@ func (s *sender) close() {
 	s.run(func(now time.Time) {
 		s.isClosed = true
 		for _, list := range []*streamList{&s.readyCalls, &s.readyProducers, &s.delayed, &s.awaitingBudget} {
-			for list.first != nil {
-				s.updateStreamLocked(list.first, now)
+			for list.GetFirst() != nil {
+				s.updateStreamLocked(list.GetFirst(), now)
 			}
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/memory/intrusive"
 )
 
 // stage is an Entry's position in a Queue.
@@ -47,7 +48,7 @@ func (r *Request) getMaxWait(now clock.Instant) time.Duration {
 // Entry is the state of one append in a Queue. The caller embeds it, so that a Queue allocates nothing for an append.
 type Entry[Value any] struct {
 	value          Value
-	previous, next *Entry[Value]
+	link           intrusive.Link[Entry[Value]]
 	sender, client *sender[Value]
 	byteCount      int
 	// The entry is refused from refusalAt, unless a stall excuses its wait.
@@ -58,30 +59,3 @@ type Entry[Value any] struct {
 
 // IsQueued reports whether the append awaits a Decision.
 func (e *Entry[Value]) IsQueued() bool { return e.stage == stageWaiting || e.stage == stageResending }
-
-// entryList is an intrusive doubly linked list.
-type entryList[Value any] struct{ first, last *Entry[Value] }
-
-func (l *entryList[Value]) pushBack(e *Entry[Value]) {
-	l.linkNeighbors(l.last, e)
-	l.linkNeighbors(e, nil)
-}
-
-func (l *entryList[Value]) remove(e *Entry[Value]) {
-	l.linkNeighbors(e.previous, e.next)
-	e.previous, e.next = nil, nil
-}
-
-// linkNeighbors makes two entries adjacent. nil denotes an end of the list.
-func (l *entryList[Value]) linkNeighbors(previous, next *Entry[Value]) {
-	if previous == nil {
-		l.first = next
-	} else {
-		previous.next = next
-	}
-	if next == nil {
-		l.last = previous
-	} else {
-		next.previous = previous
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/quorlog/quorlog/internal/base/memory/capacity"
+	"github.com/quorlog/quorlog/internal/base/memory/intrusive"
 )
 
 // SenderID identifies a client's connection or chain.
@@ -16,7 +17,7 @@ type sender[Value any] struct {
 	referenceCount int
 	// clientBytes covers all stages of the entries with this Client.
 	clientBytes, inFlightBytes int
-	resending, waiting         entryList[Value]
+	resending, waiting         intrusive.List[Entry[Value]]
 	// hasTurn is true while it is in the turnHeap.
 	hasTurn bool
 	// turn is the virtual time at which its first entry is sent, and turnNumber orders equal ones.
@@ -27,7 +28,7 @@ type sender[Value any] struct {
 }
 
 func (s *sender[Value]) getFirstEntry() *Entry[Value] {
-	return cmp.Or(s.resending.first, s.waiting.first)
+	return cmp.Or(s.resending.GetFirst(), s.waiting.GetFirst())
 }
 
 // senderTable reuses its records, because most clients are idle between two appends.

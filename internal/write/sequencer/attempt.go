@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/intrusive"
 )
 
 // GetQueuedBytes returns what an append counts toward Limits.MaxPendingBytes.
@@ -35,51 +36,25 @@ type attempt struct {
 	// requiredCommitIndex is valid in Sequencer.awaitingCommit.
 	requiredCommitIndex event.Index
 
-	arrivalNumber  uint64
-	setIndex       int
-	list           *attemptList
-	previous, next *attempt
+	arrivalNumber uint64
+	setIndex      int
+	link          intrusive.Link[attempt]
 }
 
 func (a *attempt) isWaitingForPredecessor() bool {
-	return a.predecessor != nil && a.list == &a.predecessor.waiters
+	return a.predecessor != nil && a.link.GetList() == &a.predecessor.waiters
 }
 
-// attemptList is an intrusive doubly linked list.
-type attemptList struct {
-	first, last      *attempt
-	count, byteCount int
-}
+type attemptList = intrusive.List[attempt]
 
-func (l *attemptList) pushBack(added *attempt)  { l.insertBetween(added, l.last, nil) }
-func (l *attemptList) pushFront(added *attempt) { l.insertBetween(added, nil, l.first) }
+func (a *attempt) addTo(list *attemptList) { list.PushBack(a, &a.link) }
 
-func (l *attemptList) insertBetween(added, previous, next *attempt) {
-	added.list = l
-	l.linkNeighbors(previous, added)
-	l.linkNeighbors(added, next)
-	l.count++
-	l.byteCount += added.byteCount
-}
-
-func (l *attemptList) remove(removed *attempt) {
-	l.linkNeighbors(removed.previous, removed.next)
-	removed.list, removed.previous, removed.next = nil, nil, nil
-	l.count--
-	l.byteCount -= removed.byteCount
-}
-
-// linkNeighbors makes two attempts adjacent. nil denotes an end of the list.
-func (l *attemptList) linkNeighbors(previous, next *attempt) {
-	if previous == nil {
-		l.first = next
+// markReady queues an attempt that is in no list for a batch.
+func (s *Sequencer) markReady(current *attempt, isFirst bool) {
+	if s.readyBytes += current.byteCount; isFirst {
+		s.ready.PushFront(current, &current.link)
 	} else {
-		previous.next = next
-	}
-	if next == nil {
-		l.last = previous
-	} else {
-		next.previous = previous
+		current.addTo(&s.ready)
 	}
 }
 
@@ -155,9 +130,10 @@ func (s *Sequencer) unlinkAttempt(current *attempt) *attempt {
 	if current.isHeldInChain {
 		heap.Remove(&current.chain.held, current.heapIndex)
 	}
-	if current.list != nil {
-		current.list.remove(current)
+	if current.link.GetList() == &s.ready {
+		s.readyBytes -= current.byteCount
 	}
+	current.link.Remove()
 	return current
 }
 

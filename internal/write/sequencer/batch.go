@@ -15,7 +15,7 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 	if s.admission != AdmissionOpen || s.IsWaitingForIndex() {
 		return nil
 	}
-	if admissionTime := s.window.getAdmissionTime(now, &s.ready, &s.limits, s.commitDuration); now < admissionTime {
+	if admissionTime := s.window.getAdmissionTime(now, s.ready.Len(), s.readyBytes, &s.limits, s.commitDuration); now < admissionTime {
 		s.nextBatchAt = admissionTime
 		return nil
 	}
@@ -33,14 +33,14 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 // orderReadyAttempts moves one batch of appends from ready to batchAppends, and returns their
 // states. `after` is checked here and not on arrival: a queued predecessor can still expire.
 func (s *Sequencer) orderReadyAttempts() (states []*idState, batchBytes int) {
-	states = make([]*idState, 0, min(s.ready.count, s.limits.BatchBytes/attemptOverheadBytes))
+	states = make([]*idState, 0, min(s.ready.Len(), s.limits.BatchBytes/attemptOverheadBytes))
 	s.batchAppends = make([]event.Append, 0, cap(states))
-	for s.ready.first != nil {
-		size := s.ready.first.Append.Size()
+	for s.ready.GetFirst() != nil {
+		size := s.ready.GetFirst().Append.Size()
 		if batchBytes > 0 && batchBytes+size > s.limits.BatchBytes {
 			break
 		}
-		switch current := s.unlinkAttempt(s.ready.first); {
+		switch current := s.unlinkAttempt(s.ready.GetFirst()); {
 		case current.state.status != statusAbsent:
 			s.routeAttempt(current)
 		case current.isAheadOfChain():
@@ -70,10 +70,10 @@ func (s *Sequencer) orderAttempt(current *attempt) {
 	s.endOffset += event.Offset(current.Append.EventCount)
 	state.referenceCount++
 	// The waiters of an absent ID are its successors, which have already passed through ready.
-	for state.waiters.last != nil {
-		s.ready.pushFront(s.unlinkAttempt(state.waiters.last))
+	for state.waiters.GetLast() != nil {
+		s.markReady(s.unlinkAttempt(state.waiters.GetLast()), true)
 	}
-	state.waiters.pushBack(current)
+	current.addTo(&state.waiters)
 	if current.chain != nil {
 		s.settleAttempt(current)
 	}
@@ -83,7 +83,7 @@ func (s *Sequencer) orderAttempt(current *attempt) {
 // slow relay or about to be resent, so an immediate refusal would break a valid chain.
 func (s *Sequencer) holdAttempt(current *attempt) {
 	s.lookups.addIfUnresolved(current.predecessor, current.ChainPosition.ChainID)
-	current.predecessor.waiters.pushBack(current)
+	current.addTo(&current.predecessor.waiters)
 	s.markHeld(current)
 	s.reserveConfirmationTime(current)
 }

@@ -48,7 +48,7 @@ func (s *Sequencer) advanceChain(state *chainState, settledCount uint64) {
 		state.refusedSequence = noRefusal
 	}
 	for len(state.held) > 0 && state.held[0].ChainPosition.Sequence <= state.settledCount {
-		s.released.pushBack(s.unlinkAttempt(state.held[0]))
+		s.unlinkAttempt(state.held[0]).addTo(&s.released)
 	}
 }
 
@@ -61,7 +61,7 @@ func (s *Sequencer) RefuseSuccessors(position chain.Position) {
 	if state := s.getChain(position); state.settledCount <= position.Sequence && position.Sequence < state.refusedSequence {
 		state.refusedSequence = position.Sequence
 		for len(state.held) > 0 {
-			s.released.pushBack(s.unlinkAttempt(state.held[0]))
+			s.unlinkAttempt(state.held[0]).addTo(&s.released)
 		}
 	}
 }
@@ -69,12 +69,12 @@ func (s *Sequencer) RefuseSuccessors(position chain.Position) {
 // routeReleasedAttempts puts new appends at the front of ready. At the back, a chain would
 // advance by one append for each pass through a long queue.
 func (s *Sequencer) routeReleasedAttempts() {
-	for s.released.first != nil {
-		current := s.unlinkAttempt(s.released.first)
+	for s.released.GetFirst() != nil {
+		current := s.unlinkAttempt(s.released.GetFirst())
 		if current.isAheadOfChain() {
 			s.holdInChain(current)
-		} else if s.routeAttempt(current); current.list == &s.ready {
-			s.ready.pushFront(s.unlinkAttempt(current))
+		} else if s.routeAttempt(current); current.link.GetList() == &s.ready {
+			s.markReady(s.unlinkAttempt(current), true)
 		}
 	}
 }
@@ -123,7 +123,7 @@ func (s *Sequencer) settleDuplicate(current *attempt) (isRouted bool) {
 	if current.ChainPosition.SettledCount == current.ChainPosition.Sequence || current.requiredCommitIndex <= s.commitIndex {
 		return false
 	}
-	s.awaitingCommit.pushBack(current)
+	current.addTo(&s.awaitingCommit)
 	return true
 }
 

@@ -45,7 +45,7 @@ func (s *Sequencer) expireAttempts(now clock.Instant) {
 	expired, nextExpiry := s.pending.selectExpired(cutoff)
 	s.nextExpiry = nextExpiry
 	for _, current := range expired {
-		if current.isHeldInChain || current.list == &s.released {
+		if current.isHeldInChain || current.link.GetList() == &s.released {
 			s.refuseAttempt(current, errChainIncomplete)
 		} else if current.isWaitingForPredecessor() && current.predecessor.status == statusAbsent {
 			s.refuseAttempt(current, newPredecessorMissingError(current))

@@ -26,7 +26,7 @@ func (s *Sequencer) DeferLookup(requestID string) {
 	state := s.ids.states.find(requestID, s.ids.states.hashRequestID(requestID))
 	state.isLookupDeferred = true
 	s.lookups.inflightCount--
-	for waiter := state.waiters.first; waiter != nil; waiter = waiter.next {
+	for waiter := range state.waiters.IterateElements {
 		s.markHeld(waiter)
 	}
 }
@@ -50,8 +50,8 @@ func (s *Sequencer) CompleteLookup(requestID string, result dedup.Result, err er
 	switch {
 	case err != nil:
 		refusal := problem.Errorf(problem.Overloaded, "the leader could not look up request ID %q: %v; retry later", requestID, err)
-		for state.waiters.first != nil {
-			s.refuseAttempt(state.waiters.first, refusal)
+		for state.waiters.GetFirst() != nil {
+			s.refuseAttempt(state.waiters.GetFirst(), refusal)
 		}
 	case result.IsFound:
 		state.status, state.original = statusCommitted, result.Original

@@ -63,7 +63,8 @@ type Sequencer struct {
 	// pending holds every unanswered attempt. Each is also in one list or one chain's heap.
 	pending attemptSet
 	// ready holds attempts whose request ID was absent when they were queued.
-	ready attemptList
+	ready      attemptList
+	readyBytes int
 	// released holds attempts whose chain has changed, until NextBatch routes them.
 	released attemptList
 	// awaitingCommit holds settled duplicates, by ascending requiredCommitIndex.
@@ -147,7 +148,7 @@ func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint
 	default:
 		admitted := s.admitRequest(now, request, state, orderDeadline)
 		s.routeAttempt(admitted)
-		if admitted.list != nil {
+		if admitted.link.GetList() != nil {
 			s.admitted = append(s.admitted, admitted)
 		}
 	}
@@ -182,20 +183,20 @@ func (s *Sequencer) routeAttempt(current *attempt) {
 	case state.status != statusAbsent:
 		// A conflict with an uncommitted original waits too, since the original may be lost.
 		s.lookups.addIfUnresolved(state, current.ChainPosition.ChainID)
-		if state.waiters.pushBack(current); state.isLookupDeferred {
+		if current.addTo(&state.waiters); state.isLookupDeferred {
 			s.markHeld(current)
 		}
 	case s.admission.getRefusal() != nil:
 		s.refuseAttempt(current, s.admission.getRefusal())
 	default:
-		s.ready.pushBack(current)
+		s.markReady(current, false)
 	}
 }
 
 // routeAttempts routes each attempt of a list that routeAttempt no longer selects.
 func (s *Sequencer) routeAttempts(list *attemptList) {
-	for list.first != nil {
-		s.routeAttempt(s.unlinkAttempt(list.first))
+	for list.GetFirst() != nil {
+		s.routeAttempt(s.unlinkAttempt(list.GetFirst()))
 	}
 }
 
@@ -238,8 +239,8 @@ func (s *Sequencer) Commit(now clock.Instant, logPosition event.LogPosition) {
 			s.ids.release(state)
 		}
 	}
-	for s.awaitingCommit.first != nil && s.awaitingCommit.first.requiredCommitIndex <= s.commitIndex {
-		s.routeAttempt(s.unlinkAttempt(s.awaitingCommit.first))
+	for s.awaitingCommit.GetFirst() != nil && s.awaitingCommit.GetFirst().requiredCommitIndex <= s.commitIndex {
+		s.routeAttempt(s.unlinkAttempt(s.awaitingCommit.GetFirst()))
 	}
 }
 
@@ -252,12 +253,12 @@ func (s *Sequencer) prefetchOrdered(states []*idState) {
 	for _, state := range states {
 		s.ids.prefetchBuckets(state.hash)
 		prefetch.LoadString(state.requestID)
-		if original := state.waiters.first; original != nil {
+		if original := state.waiters.GetFirst(); original != nil {
 			prefetch.LoadObject(original)
 		}
 	}
 	for _, state := range states {
-		if original := state.waiters.first; original != nil {
+		if original := state.waiters.GetFirst(); original != nil {
 			prefetch.LoadObject(&original.Address)
 		}
 	}

@@ -6,9 +6,8 @@ package sequencer
 func (s *Sequencer) ReportSummaryMatch(requestID string) {
 	state := s.ids.states.find(requestID, s.ids.states.hashRequestID(requestID))
 	state.hasSummaryMatch = true
-	var next *attempt
-	for waiter := state.waiters.first; waiter != nil; waiter = next {
-		if next = waiter.next; waiter.predecessor == state && waiter.followsAcknowledgedAppend() {
+	for waiter := range state.waiters.IterateElements {
+		if waiter.predecessor == state && waiter.followsAcknowledgedAppend() {
 			s.routeAttempt(s.unlinkAttempt(waiter))
 		}
 	}

@@ -68,18 +68,18 @@ func (w *window) getByteLimit(limits *Limits) int {
 	return min(max(limits.MaxInflightBytes, windowGain*productBytes), maxWindowGrowth*limits.MaxInflightBytes)
 }
 
-// getAdmissionTime returns when a batch should be built from ready, or clock.Never if that needs an arrival or a commit.
+// getAdmissionTime returns when a batch should be built from the ready appends, or clock.Never if that needs an arrival or a commit.
 //
 // A partial batch must have 1/PipelineDepth as many appends as are in flight. With only a count
 // limit, a fast driver spends every free slot on one or two appends, and later appends wait for
 // a whole commit. This rule spaces batches evenly over the commit latency: an idle log sends at once,
 // and each arrival or commit brings a waiting batch closer. A long commit has more batches than that,
 // at fixed intervals, so that distant voters cost an append one round trip and no wait that grows with it.
-func (w *window) getAdmissionTime(now clock.Instant, ready *attemptList, limits *Limits, commitDuration time.Duration) clock.Instant {
+func (w *window) getAdmissionTime(now clock.Instant, readyCount, readyBytes int, limits *Limits, commitDuration time.Duration) clock.Instant {
 	switch {
-	case ready.count == 0 || len(w.batches) >= limits.MaxInflightBatches || w.byteCount >= w.getByteLimit(limits):
+	case readyCount == 0 || len(w.batches) >= limits.MaxInflightBatches || w.byteCount >= w.getByteLimit(limits):
 		return clock.Never
-	case ready.count*limits.PipelineDepth >= w.appendCount || ready.byteCount >= limits.BatchBytes:
+	case readyCount*limits.PipelineDepth >= w.appendCount || readyBytes >= limits.BatchBytes:
 		return now
 	case len(w.batches) >= limits.MaxInflightBatches/timedSlotDivisor:
 		return clock.Never
