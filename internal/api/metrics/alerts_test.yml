@@ -18,12 +18,12 @@ tests:
         alertname: QuorlogNoLeader
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No voter leads, so appends are refused. Run `quorlog status`."}
+            exp_annotations: {summary: "No voter leads, so appends are refused. Run `quorlog status`.", runbook: "docs/alerts.md#quorlognoleader"}
       - eval_time: 25m
         alertname: QuorlogCursorBehind
         exp_alerts:
           - exp_labels: {severity: warning, cursor: billing, group: billing}
-            exp_annotations: {summary: Cursor billing is over 15 minutes behind the log.}
+            exp_annotations: {summary: Cursor billing is over 15 minutes behind the log., runbook: "docs/alerts.md#quorlogcursorbehind"}
   - name: client connections approach the limit
     interval: 1m
     input_series:
@@ -35,7 +35,7 @@ tests:
         alertname: QuorlogConnectionsNearLimit
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "a uses over 80% of its client connections. Find a client that leaks them, or raise the descriptor limit."}
+            exp_annotations: {summary: "a uses over 80% of its client connections. Find a client that leaks them, or raise the descriptor limit.", runbook: "docs/alerts.md#quorlogconnectionsnearlimit"}
   - name: commits stall under a leader
     interval: 1m
     input_series:
@@ -47,7 +47,7 @@ tests:
         alertname: QuorlogCommitsStalled
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: "No majority of the voters can store appends, so they are refused. Run `quorlog status`."}
+            exp_annotations: {summary: "No majority of the voters can store appends, so they are refused. Run `quorlog status`.", runbook: "docs/alerts.md#quorlogcommitsstalled"}
   - name: a growing log is no alert until the archive fails
     interval: 1m
     input_series:
@@ -61,7 +61,7 @@ tests:
         alertname: QuorlogDiskFilling
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: "The disk of a is over 85% full, or fills within 6 hours."}
+            exp_annotations: {summary: "The disk of a is over 85% full, or fills within 6 hours.", runbook: "docs/alerts.md#quorlogdiskfilling"}
   - name: tokens expire, the archive stops and producers without acknowledgements break
     interval: 1m
     input_series:
@@ -77,28 +77,28 @@ tests:
         alertname: QuorlogTokensExpiring
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "Tokens of clients of a expire soon. Its /v1/status names them."}
+            exp_annotations: {summary: "Tokens of clients of a expire soon. Its /v1/status names them.", runbook: "docs/alerts.md#quorlogtokensexpiring"}
       - {eval_time: 9m, alertname: QuorlogExpiredTokenRefused}
       - eval_time: 30m
         alertname: QuorlogExpiredTokenRefused
         exp_alerts:
           - exp_labels: {severity: critical, instance: a, reason: expired}
-            exp_annotations: {summary: "a refuses clients whose tokens have expired. Its /v1/status names them."}
+            exp_annotations: {summary: "a refuses clients whose tokens have expired. Its /v1/status names them.", runbook: "docs/alerts.md#quorlogexpiredtokenrefused"}
       - {eval_time: 9m, alertname: QuorlogTokensRefused}
       - eval_time: 30m
         alertname: QuorlogTokensRefused
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, reason: invalid}
-            exp_annotations: {summary: "a keeps refusing tokens that are invalid."}
+            exp_annotations: {summary: "a keeps refusing tokens that are invalid.", runbook: "docs/alerts.md#quorlogtokensrefused"}
       - {eval_time: 9m, alertname: QuorlogKafkaRecordsMayBeLost}
       - eval_time: 30m
         alertname: QuorlogKafkaRecordsMayBeLost
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: "A producer with acks=0 lost its connection to a, and may have lost records. Set acks=all."}
+            exp_annotations: {summary: "A producer with acks=0 lost its connection to a, and may have lost records. Set acks=all.", runbook: "docs/alerts.md#quorlogkafkarecordsmaybelost"}
       - {eval_time: 9m, alertname: QuorlogArchiveStopped}
       - eval_time: 30m
         alertname: QuorlogArchiveStopped
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: "a cannot use the archive. Run `quorlog status`."}
+            exp_annotations: {summary: "a cannot use the archive. Run `quorlog status`.", runbook: "docs/alerts.md#quorlogarchivestopped"}
