@@ -147,7 +147,7 @@ Beside one flood, nothing is overloaded, and the others' p99 is the time that th
 | 512 KiB | 14; 97,000 | 17; 181,000 | 35; 292,000 |
 | 128 KiB | 128, in a run whose control had 51; 36,000 | 16; 181,000 | Cut off |
 
-[Repeated runs](../../docs/performance.md#beside-a-flood) give 128 KiB a ratio of 1.8 for a third of the rate. No window meets the target of 1.5, and a small one also limits a lone producer and every longer path.
+[Repeated runs](../measurements/released-versions.md#beside-a-flood) give 128 KiB a ratio of 1.8 for a third of the rate. No window meets the target of 1.5, and a small one also limits a lone producer and every longer path.
 So 2 MiB stays, and `--client-window` sets another. No window helps against one large append, which occupies the sequential log for about 30 ms: a p99 would hide that only at one such append in 3 s (derived).
 
 Resends of old request IDs fell to about a fifth or less with this version, because duplicates gave the windows no sample. A client with four duplicates in a row now counts as held.

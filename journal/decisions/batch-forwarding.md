@@ -68,7 +68,7 @@ A new leader continues the congestion. When it had to detect it again, a killed 
 
 ### On separate machines
 
-[Performance](../../docs/performance.md#voters-on-1-gbits) has the method and the three runs with pauses. The network is tunnelled, speeds vary between runs, and percentiles come from buckets that are 9% wide.
+[Performance](../measurements/released-versions.md#voters-on-1-gbits) has the method and the three runs with pauses. The network is tunnelled, speeds vary between runs, and percentiles come from buckets that are 9% wide.
 Without their first second or two, those runs had a p99 of 60, 60 and 46 ms. These runs had no pause, and no append failed:
 
 | Load | The leader sends, MB/s | p99; worst wait, ms |

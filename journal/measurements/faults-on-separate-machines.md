@@ -1,6 +1,6 @@
 # What Go clients wait under faults on separate machines
 
-The latest figures are in [docs/performance.md](../../docs/performance.md#what-producers-wait). Every run had the expected number of leader changes. Several waits miss their targets, and noise decides many of them.
+The latest figures are in [docs/performance.md](../measurements/released-versions.md#what-producers-wait). Every run had the expected number of leader changes. Several waits miss their targets, and noise decides many of them.
 
 ## Method
 

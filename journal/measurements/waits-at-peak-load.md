@@ -40,7 +40,7 @@ With `--low-priority-gateways`, the gateways used 7 to 10 cores, and the pause's
 - A lost zone makes 3,000 clients of one process dial at once. In the two runs with counters, they moved within about 2 s. [Warm second connections](../decisions/client-hedging.md#a-warm-second-connection-or-a-dial-on-demand) were rejected, and session resumption was not built.
 - The delay line runs in the generator's process too. `all-voters-late` and `producers-on-slow-links` pass most of the traffic through it, and appends waited for 20 to 29 s.
   Their counts of elections stand, but we suspect that their waits measure the delay line.
-- `zone-vanishes` had worst waits of 1.8 and 2.2 s on the profiled machine, and of 7.2, 11.4 and 11.9 s on the one of the [table](../../docs/performance.md#what-producers-wait). In the last two, nearly all appends
+- `zone-vanishes` had worst waits of 1.8 and 2.2 s on the profiled machine, and of 7.2, 11.4 and 11.9 s on the one of the [table](../measurements/released-versions.md#what-producers-wait). In the last two, nearly all appends
   waited over 100 ms, and the oldest were acknowledged only after the zone had returned. This was not traced.
 
 Six runs at cc5f1ab had gateways at normal priority. The first two were on a newly started machine, and lost 51 and 79 CPU-seconds to its host. Later series wrote to 48 GB of memory first.
