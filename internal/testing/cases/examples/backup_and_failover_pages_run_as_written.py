@@ -5,28 +5,16 @@ import json
 import os
 import re
 import signal
-import subprocess
 from pathlib import Path
 
-from harness import (QUORLOG, Cluster, Server, create_archive_flags, expect, poll_until, run_case, start_members, start_process, stop_members,
+from harness import (Cluster, Server, create_archive_flags, expect, poll_until, run_case, start_members, start_process, stop_members,
                      stop_processes, wait_until)
 from lib_known import copy_directory, set_voter_count
-
-DOCS_DIRECTORY = Path(__file__).resolve().parents[4] / "docs"
-
-
-def read_blocks(page):
-    return re.findall(r"```sh\n(.*?)```", (DOCS_DIRECTORY / page).read_text(), re.DOTALL)
-
-
-def run_block(block, expected_code=0):
-    result = subprocess.run(["bash", "-e", "-o", "pipefail", "-c", block], capture_output=True, text=True, timeout=60)
-    expect(result.returncode == expected_code, f"{block} exited with {result.returncode}, expected {expected_code}: {result.stdout}{result.stderr}")
-    return result.stdout + result.stderr
+from lib_pages import add_quorlog_to_path, list_blocks, run_block
 
 
 def run_backups_page(cluster, acknowledged):
-    check_archive, back_up, stream, rehearse = read_blocks("backups.md")
+    check_archive, back_up, stream, rehearse = list_blocks("backups.md")
     run_block(check_archive)
     verified, stopped = json.loads(Path("verified.json").read_text()), next(voter for voter in cluster.voters if voter is not cluster.find_leader())
     os.environ |= {"DATA": str(stopped.data_directory), "BACKUP": "backup", "CLUSTER_ID": verified["cluster_id"], "END_OFFSET": str(verified["end_offset"])}
@@ -45,7 +33,7 @@ def run_backups_page(cluster, acknowledged):
 
 
 def run_failover_page(old_cluster, follower, acknowledged):
-    plan, restore, verify, create, resume = read_blocks("failover.md")
+    plan, restore, verify, create, resume = list_blocks("failover.md")
     new_cluster = set_voter_count(Cluster("recovery", voter_flags=create_archive_flags()), 3)
     new_cluster.creates_automatically = False
     stop_members(old_cluster.members)
@@ -71,13 +59,12 @@ def run_failover_page(old_cluster, follower, acknowledged):
 
 
 def check_pages():
-    os.makedirs("path")
-    os.symlink(QUORLOG, "path/quorlog")
+    add_quorlog_to_path()
     cluster = set_voter_count(Cluster(voter_flags=create_archive_flags("1s")), 3)
     follower = cluster.add_member("follower")
     acknowledged = cluster.start_until_ready().voters[0].append_events("first", 20)
     cluster.wait_until_archived(20)
-    os.environ |= {"PATH": f"{os.path.abspath('path')}:{os.environ['PATH']}", "ARCHIVE": os.path.abspath("archive"), "VOTERS": cluster.servers}
+    os.environ |= {"ARCHIVE": os.path.abspath("archive"), "VOTERS": cluster.servers}
     run_backups_page(cluster, acknowledged)
     acknowledged |= cluster.find_leader().append_events("second", 20)
     wait_until(lambda: any(b"second-19" in path.read_bytes() for path in follower.data_directory.glob("cache/*.cache")), "the follower's cache")

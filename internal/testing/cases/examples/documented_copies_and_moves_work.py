@@ -2,28 +2,14 @@
 """Steps: the shell blocks of docs/staging-copy.md and docs/moving-sites.md run as written, on secure clusters at the pages' addresses.
 Expected: each block succeeds, each resulting cluster has every event, and no append through the gateway fails while the voters move."""
 import os
-import re
 import shutil
 import signal
 import ssl
-import textwrap
 import threading
 from pathlib import Path
 
 from harness import QUORLOG, Cluster, are_ready, expect, run_case, run_command, run_required, start_members, stop_members, wait_until
-
-DOCS_DIRECTORY = Path(__file__).resolve().parents[4] / "docs"
-
-
-def list_blocks(page_name):
-    return [textwrap.dedent(block) for block in re.findall(r"```sh\n(.*?)\n *```", (DOCS_DIRECTORY / page_name).read_text(), re.DOTALL)]
-
-
-def run_block(block, **variables):
-    result = run_command("env", f"PATH={Path('bin').resolve()}:{os.environ['PATH']}", *(f"{name}={value}" for name, value in variables.items()),
-                         "bash", "-ec", block)
-    expect(result.returncode == 0, f"{block} exited with {result.returncode}: {result.stderr}")
-    return result.stdout
+from lib_pages import add_quorlog_to_path, list_blocks, run_block
 
 
 def plan_site(name, network, credentials_directory):
@@ -95,8 +81,7 @@ def check_moves(production):
 
 
 def check_pages_work():
-    os.mkdir("bin")
-    os.symlink(QUORLOG, "bin/quorlog")
+    add_quorlog_to_path()
     production = plan_site("production", "10.0.0", "quorlog-credentials")
     run_required(QUORLOG, "init", "--gateways", "g1=10.0.0.9", "--voters", ",".join(f"{voter.name}={voter.ip}" for voter in production.voters))
     production.start_until_ready()
