@@ -18,6 +18,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 // servedBytes exceeds any handshake, response header or refusal.
@@ -39,9 +40,10 @@ func newFilteredNativeRead(kind transport.Kind) startRead {
 	}
 }
 
+// startKafkaFetch uses a later version than kafka-python, whose Fetch is refused after any pause of the server.
 func startKafkaFetch(server *serverProcess, from int) net.Conn {
 	partition := kmsg.FetchRequestTopicPartition{FetchOffset: int64(from), CurrentLeaderEpoch: -1, PartitionMaxBytes: 4 << 20}
-	fetch := &kmsg.FetchRequest{Version: 4, MaxBytes: 4 << 20, Topics: []kmsg.FetchRequestTopic{{Topic: event.WholeLogTopic, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}}
+	fetch := &kmsg.FetchRequest{Version: 11, MaxBytes: 4 << 20, Topics: []kmsg.FetchRequestTopic{{Topic: event.WholeLogTopic, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}}
 	return server.sendAndStall(server.kafkaAddress, kmsg.NewRequestFormatter().AppendRequest(nil, fetch, 1))
 }
 
@@ -58,6 +60,9 @@ func TestStalledReadersOfExpandingEventsOccupyBoundedMemory(t *testing.T) {
 		"escaped name":    {[]client.Event{{Key: key, Data: data, Headers: []client.Header{{Name: strings.Repeat("\x01", 1_000_000)}}}}, 1},
 	} {
 		t.Run(contentName, func(t *testing.T) {
+			if servicetest.IsRaceBuild() && content.appendCount == 1 {
+				t.Skip("this content takes minutes under the race detector, and runs the same concurrent code as the repetitive data")
+			}
 			shared := startServer(t, 2048, event.CodecZstd)
 			for i := range content.appendCount {
 				requireValue(shared.cluster.Append(t.Context(), fmt.Sprint(i), content.events...))

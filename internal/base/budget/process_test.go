@@ -146,7 +146,7 @@ func (s *serverProcess) sendAndStall(address string, data []byte) net.Conn {
 }
 
 func (s *serverProcess) getHeapBytesAsPeer() uint64 {
-	ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Second)
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 	defer cancel()
 	conn, err := transport.Dialer{Identity: &transport.Identity{Name: "peer"}}.Dial(ctx, s.nativeAddress, transport.ChannelRaft)
 	if err != nil {
@@ -222,7 +222,7 @@ func TestClientsLeaveDescriptorsForFilesAndPeers(t *testing.T) {
 	}
 	// Each request takes a new connection, so a leaked reservation would exhaust the budget.
 	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	for servedCount, deadline := 0, time.Now().Add(20*time.Second); servedCount < descriptorLimit; {
+	for servedCount, deadline := 0, time.Now().Add(time.Minute); servedCount < descriptorLimit; {
 		if response, err := httpClient.Get("http://" + server.httpAddress + "/healthz"); err == nil {
 			response.Body.Close()
 			servedCount++

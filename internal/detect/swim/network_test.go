@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 const (
@@ -118,15 +118,10 @@ func getTestProfile(index int) Profile {
 	}
 }
 
-func isRaceBuild() bool {
-	info, _ := debug.ReadBuildInfo()
-	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
-
 func (w *network) addProcess() { w.startProcess(getTestProfile(len(w.processes))) }
 
 func (w *network) startProcess(profile Profile) *process {
-	if len(w.processes) == maxRaceProcesses && isRaceBuild() {
+	if len(w.processes) == maxRaceProcesses && servicetest.IsRaceBuild() {
 		w.t.Skip("the network uses one goroutine, so a large one only runs without the race detector")
 	}
 	config := Config{Profile: profile, ProcessID: uint64(len(w.processes)), Random: rand.New(rand.NewPCG(w.random.Uint64(), 0))}
