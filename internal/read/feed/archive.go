@@ -19,11 +19,15 @@ import (
 var errArchiveFailed = errors.New("a read of the archive failed; see `quorlog status`")
 
 // keepArchiveFailure returns err, and includes errArchiveFailed if the earlier error previous has it.
+// A timeout states no cause, so it keeps all of previous, which may name a damaged object.
 func keepArchiveFailure(previous, err error) error {
-	if errors.Is(previous, errArchiveFailed) && !errors.Is(err, errArchiveFailed) {
-		return fmt.Errorf("%w; %w", errArchiveFailed, err)
+	if !errors.Is(previous, errArchiveFailed) || errors.Is(err, errArchiveFailed) {
+		return err
 	}
-	return err
+	if !errors.Is(err, context.DeadlineExceeded) {
+		previous = errArchiveFailed
+	}
+	return fmt.Errorf("%w; %w", previous, err)
 }
 
 // Archive is implemented by a Store whose oldest batches are in an archive. Archive reads take

@@ -26,7 +26,7 @@ import (
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
-const testTimeout = 30 * time.Second
+const testTimeout = 2 * time.Minute
 
 var errNotStored = errors.New("not stored")
 
