@@ -23,6 +23,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
@@ -148,6 +150,27 @@ func TestS3UploadSurvivesTheLossOfTheLeaderAndOfTheUploader(t *testing.T) {
 	load.verifyTrace()
 }
 
+// findObjectKey returns the key of the object that holds the event at offset. The store must hold one cluster.
+func findObjectKey(t *testing.T, store objectstore.Store, offset event.Offset) (key string) {
+	reader := archive.NewReader(store, waitTimeout)
+	listings, err := reader.ListClusters(t.Context(), event.ClusterID{})
+	requireNoError(t, err)
+	for _, listing := range listings {
+		histories, err := reader.FindHistories(t.Context(), listing)
+		requireNoError(t, err)
+		requireNoError(t, reader.ScanObjects(t.Context(), histories.Catalogs[0], func(object archive.ScannedObject) error {
+			if key == "" && object.End.EndOffset > offset {
+				key = object.GetKey()
+			}
+			return object.Damage
+		}))
+	}
+	if key == "" {
+		t.Fatalf("no object holds offset %d", offset)
+	}
+	return key
+}
+
 func TestS3RefusedKeysAndCorruptObjectsAreReported(t *testing.T) {
 	t.Parallel()
 	proxy, secret := startS3Proxy(t), os.Getenv("AWS_SECRET_ACCESS_KEY")
@@ -158,15 +181,13 @@ func TestS3RefusedKeysAndCorruptObjectsAreReported(t *testing.T) {
 	proxy.writeSecret(t, secret)
 	store, err := objectstore.Open(proxy.Config)
 	requireNoError(t, err)
-	corruptFirstObject := func() {
-		requireNoError(t, store.ListKeys(t.Context(), refused.ClusterID, func(key string) {
-			if strings.Contains(key, "/000000001-") {
-				requireNoError(t, store.PutObject(t.Context(), key, objectstore.NewTextContents("garbage")))
-			}
-		}))
-	}
 	requireStatusCode(t, postEvent(t, cluster.GetMember("gateway-1"), "first"), http.StatusCreated)
 	cluster.waitForStatus(hasArchived(1))
+	// The objects before this one hold only batches without events. Their number depends on when the archiver ran.
+	firstKey := findObjectKey(t, store, 0)
+	corruptFirstObject := func() {
+		requireNoError(t, store.PutObject(t.Context(), firstKey, objectstore.NewTextContents("garbage")))
+	}
 	corruptFirstObject()
 	cluster.archiveEvent("second")
 	cluster.restartAll()
@@ -178,10 +199,10 @@ func TestS3RefusedKeysAndCorruptObjectsAreReported(t *testing.T) {
 	gateway := cluster.GetMember("gateway-1")
 	requireStatusCode(t, postEvent(t, gateway, "first"), http.StatusTooManyRequests)
 	requireStatusCode(t, sendHTTP(t, http.MethodGet, gateway.HTTPURL+"/v1/events?from=1", "", ""), http.StatusOK)
-	if reply := sendHTTP(t, http.MethodGet, cluster.GetMember("voter-1").HTTPURL+"/v1/events", "", ""); !strings.Contains(reply.Detail, "/000000001-") {
+	if reply := sendHTTP(t, http.MethodGet, cluster.GetMember("voter-1").HTTPURL+"/v1/events", "", ""); !strings.Contains(reply.Detail, firstKey) {
 		t.Errorf("reply = %+v, expected it to name the object", reply)
 	}
-	cluster.waitForStatus(hasWarning("/000000001-"), "voter-1")
+	cluster.waitForStatus(hasWarning(firstKey), "voter-1")
 	if _, err := store.OpenRange(t.Context(), "absent", 0, 1); !errors.Is(err, objectstore.ErrMissing) {
 		t.Errorf("OpenRange of an absent key returned %v", err)
 	}

@@ -38,6 +38,8 @@ func TestKafkaClientLeavesADrainingGateway(t *testing.T) {
 		if slices.ContainsFunc(brokers.Brokers, func(broker kmsg.MetadataResponseBroker) bool {
 			return broker.NodeID == firstID && fmt.Sprint(broker.Host, ":", broker.Port) == member.KafkaAddress
 		}) {
+			// Without a load balancer's recent probe, the gateway would exit as soon as the client has left.
+			waitForBody(t, member.HTTPURL+"/readyz", "true")
 			requireNoError(t, syscall.Kill(member.PID, syscall.SIGTERM))
 		}
 	}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/cli"
 	"github.com/quorlog/quorlog/internal/testing/chaos/fsyncfault"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 // waitTimeout bounds every wait for progress. It detects hangs, and is not a speed target.
@@ -18,6 +20,12 @@ const waitTimeout = 60 * time.Second
 func TestMain(m *testing.M) {
 	if fsyncfault.IsWrapper() {
 		panic(fsyncfault.ExecWrappedCommand())
+	}
+	if servicetest.IsRaceBuild() {
+		// GOGC omits a voter's ballast, whose shadow memory costs 200,000 page faults at each start.
+		if err := errors.Join(os.Setenv("GOGC", "400"), os.Setenv("GORACE", "atexit_sleep_ms=0")); err != nil {
+			panic(err)
+		}
 	}
 	testscript.Main(m, map[string]func(){"quorlog": func() { os.Exit(cli.Run(os.Args[1:])) }})
 }
