@@ -86,6 +86,7 @@ func TestUnreachableServersFailBeforeTheTimeout(t *testing.T) {
 }
 
 func TestRefusalAfterAnUnknownAttemptIsUnknown(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		first, later problem.Code
 		expected     []error
@@ -104,7 +105,7 @@ func TestRefusalAfterAnUnknownAttemptIsUnknown(t *testing.T) {
 				}
 				callback(event.Receipt{}, code)
 			}))
-			cluster := newClient(t, client.Config{Timeout: time.Second}, server.address)
+			cluster := newClient(t, client.Config{Timeout: expiringTimeout}, server.address)
 			_, appendError := cluster.Append(t.Context(), "a", scan)
 			producer := cluster.NewProducer(client.ProducerConfig{})
 			expectError(t, producer.Append(t.Context(), "b", nil, scan), nil)
@@ -188,9 +189,10 @@ func TestAppendsReachAGatewayGivenOnlyAFollower(t *testing.T) {
 }
 
 func TestClusterIDIsPinned(t *testing.T) {
+	t.Parallel()
 	otherLog := servicetest.NewLog()
 	unjoined := startClusterServer(t, event.ClusterID{}, otherLog.NewBackend())
-	_, err := newClient(t, client.Config{Timeout: 500 * time.Millisecond}, unjoined.address).Append(t.Context(), "a", scan)
+	_, err := newClient(t, client.Config{Timeout: expiringTimeout}, unjoined.address).Append(t.Context(), "a", scan)
 	expectError(t, err, client.ErrRefused, client.ErrNoQuorum)
 
 	other := startClusterServer(t, event.ClusterID{2}, otherLog.NewBackend())

@@ -19,14 +19,14 @@ type countingServer struct {
 	appendCount atomic.Int64
 }
 
-func startCountingServer(t *testing.T, log *servicetest.Log) *countingServer {
+func startCountingServer(t *testing.T, log *servicetest.Log, members ...service.Member) *countingServer {
 	server := &countingServer{drain: &service.DrainState{Timeout: time.Millisecond}}
 	backend := replaceAppender(log, func(request event.Append, deadline time.Time, callback service.AppendCallback) {
 		server.appendCount.Add(1)
 		log.Append(request, deadline, callback)
 	})
 	backend.Drain = server.drain
-	backend.Inspector = servicetest.Member{Status: service.Status{Role: service.RoleGateway, Origin: &service.LeaderIdentity{}}}
+	backend.Inspector = servicetest.Member{Status: service.Status{Role: service.RoleGateway, Origin: &service.LeaderIdentity{}}, Members: members}
 	server.testServer = startServer(t, backend)
 	return server
 }
@@ -63,9 +63,10 @@ func TestAppendsLeaveADrainingServerForOneThatStays(t *testing.T) {
 
 func TestTailLeavesADrainingServer(t *testing.T) {
 	log := servicetest.NewLog()
-	first, second := startCountingServer(t, log), startCountingServer(t, log)
-	cluster := newClient(t, client.Config{}, first.address, second.address)
-	appendDirectly(t, log, "0")
+	// If the client were given both addresses, the tail could start on the second server.
+	first := startCountingServer(t, log, service.Member{Role: service.RoleGateway, State: service.Alive, Address: startCountingServer(t, log).address})
+	cluster := newClient(t, client.Config{}, first.address)
+	log.CommitBatch(servicetest.NewAppend(t, "0", nil))
 	var expected client.Offset
 	for record, err := range cluster.Tail(t.Context(), 0) {
 		if expectError(t, err, nil); record.Offset != expected {
@@ -78,6 +79,6 @@ func TestTailLeavesADrainingServer(t *testing.T) {
 			t.Fatal("the tail has not moved")
 		}
 		time.Sleep(time.Millisecond)
-		appendDirectly(t, log, fmt.Sprint(expected))
+		log.CommitBatch(servicetest.NewAppend(t, fmt.Sprint(expected), nil))
 	}
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -105,10 +106,11 @@ func TestAppendsLeaveALateServer(t *testing.T) {
 			link := startLateProxy(t, startServer(t, advertiseServer(log.NewBackend(), startServer(t, log.NewBackend()))).address)
 			link.replyDelay.Store(int64(initialDelay))
 			cluster := connectThrough(t, link.address)
-			link.replyDelay.Store(int64(300 * time.Millisecond))
 			for i := 0; cluster.GetStatistics().MoveCount == 0; i++ {
+				// A server that becomes late must exceed a timeout that was learned from its handshake, which takes longer on busy CPUs.
+				link.replyDelay.Store(int64(cmp.Or(initialDelay, min(300*time.Millisecond<<(i/3), 4*time.Second))))
 				_, err := cluster.Append(t.Context(), strconv.Itoa(i), scan)
-				if expectError(t, err, nil); i == 50 {
+				if expectError(t, err, nil); i == 20 {
 					t.Fatalf("the client has not moved after %d late appends: %+v", i, cluster.GetStatistics())
 				}
 			}

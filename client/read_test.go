@@ -10,6 +10,7 @@ import (
 )
 
 func TestReadSelectsEvents(t *testing.T) {
+	t.Parallel()
 	cluster := newClient(t, client.Config{}, startServer(t, servicetest.FillLog(t, 3, 3, 10).NewBackend()).address)
 	for request, expected := range map[*client.ReadRequest][2]client.Offset{
 		{}:                           {0, 9},
@@ -19,7 +20,7 @@ func TestReadSelectsEvents(t *testing.T) {
 		{Since: servicetest.StartTime.Add(time.Second)}:      {3, 9},
 		{Since: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}: {9, 9},
 	} {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), expiringTimeout)
 		page, err := cluster.Read(ctx, *request)
 		cancel()
 		if err != nil || page.NextOffset != expected[1] || len(page.Records) != int(expected[1]-expected[0]) || len(page.Records) > 0 && page.Records[0].Offset != expected[0] {
@@ -45,6 +46,7 @@ func TestReadDoesNotWaitForATimeBeyondItsWait(t *testing.T) {
 }
 
 func TestViewDoesNotMoveBackward(t *testing.T) {
+	t.Parallel()
 	for name, extendView := range map[string]func(*client.Client) error{
 		"read": func(cluster *client.Client) error {
 			_, err := cluster.Read(t.Context(), client.ReadRequest{})
@@ -56,9 +58,10 @@ func TestViewDoesNotMoveBackward(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			lagging := startServer(t, servicetest.FillLog(t, 2, 1, 1).NewBackend())
 			current := startServer(t, advertiseServer(servicetest.FillLog(t, 3, 1, 1).NewBackend(), lagging))
-			cluster := newClient(t, client.Config{Timeout: time.Second}, current.address)
+			cluster := newClient(t, client.Config{Timeout: expiringTimeout}, current.address)
 			expectError(t, extendView(cluster), nil)
 			current.stop()
 			_, err := cluster.Read(t.Context(), client.ReadRequest{Consistency: client.ConsistencyFollower})
@@ -117,10 +120,10 @@ func TestSlowConsumerKeepsItsConnection(t *testing.T) {
 	log := servicetest.FillLog(t, 8, 2, 1)
 	log.PageBytes = 1
 	link := startProxy(t, startServer(t, log.NewBackend()).address, 0)
-	cluster := newClient(t, client.Config{Timeout: time.Second, SilenceTimeout: time.Second}, link.address)
+	cluster := newClient(t, client.Config{Timeout: expiringTimeout, SilenceTimeout: time.Second}, link.address)
 	for page, err := range cluster.TailPages(t.Context(), 0) {
 		if expectError(t, err, nil); page.NextOffset == 2 {
-			time.Sleep(2 * time.Second)
+			time.Sleep(expiringTimeout + time.Second)
 		} else if page.NextOffset == 16 {
 			break
 		}

@@ -69,7 +69,7 @@ func TestCallsThatWaitForTheRetryBudgetEndAsRefused(t *testing.T) {
 	server := startServer(t, replaceAppender(servicetest.NewLog(), func(_ event.Append, _ time.Time, callback service.AppendCallback) {
 		callback(event.Receipt{}, problem.NoQuorum)
 	}))
-	for _, err := range startAppends(t, newClient(t, client.Config{Timeout: 2 * time.Second}, server.address), 100, false)() {
+	for _, err := range startAppends(t, newClient(t, client.Config{Timeout: expiringTimeout}, server.address), 100, false)() {
 		expectError(t, err, client.ErrRefused, client.ErrNoQuorum, context.DeadlineExceeded)
 	}
 }

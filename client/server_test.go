@@ -21,6 +21,9 @@ import (
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
+// expiringTimeout is for a call that must run into its timeout, after an attempt that a pause of the machine may delay.
+const expiringTimeout = 4 * time.Second
+
 var scan = client.Event{Data: []byte("scan")}
 
 type testServer struct {

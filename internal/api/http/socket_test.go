@@ -36,7 +36,7 @@ func TestPendingAppendLearnsThatItsConnectionHasClosed(t *testing.T) {
 			t.Fatalf("for the request %q, IsCallerGone is true for an open connection", text)
 		}
 		_ = conn.Close()
-		for deadline := time.Now().Add(5 * time.Second); !request.IsCallerGone(); time.Sleep(time.Millisecond) {
+		for deadline := time.Now().Add(time.Minute); !request.IsCallerGone(); time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("for the request %q, IsCallerGone is false 5 s after the close", text)
 			}

@@ -72,7 +72,9 @@ func openListener(t testing.TB) net.Listener {
 func startServer(t testing.TB, listener net.Listener, config Config) {
 	var serving sync.WaitGroup
 	config.Registry = metrics.NewRegistry()
-	serving.Go(func() { Serve(t.Context(), listener, config) })
+	started := newServer(config)
+	started.pauses.runTime = time.Now().Add(24 * time.Hour) // A pause of the test's own process would otherwise refuse a Fetch.
+	serving.Go(func() { started.serveListener(t.Context(), listener) })
 	t.Cleanup(serving.Wait)
 }
 

@@ -85,7 +85,10 @@ func newServer(config Config) *server {
 
 // Serve answers requests until ctx ends. It then closes listener, and answers the requests that it has read.
 func Serve(ctx context.Context, listener net.Listener, config Config) {
-	s := newServer(config)
+	newServer(config).serveListener(ctx, listener)
+}
+
+func (s *server) serveListener(ctx context.Context, listener net.Listener) {
 	defer s.coordinator.UnloadGroups()
 	var connections sync.WaitGroup
 	defer connections.Wait()

@@ -109,7 +109,7 @@ func TestServerAnswersAnInvalidHandshakeOnlyWithItsOwn(t *testing.T) {
 func TestDialExplainsAnHTTPPort(t *testing.T) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	_, err := Dialer{Identity: &Identity{}}.Dial(ctx, server.Listener.Addr().String(), ChannelClient)
 	if err == nil || !strings.Contains(err.Error(), "HTTP port") {

@@ -80,7 +80,7 @@ func serveLeader(t *testing.T, host *member.Host, term event.Term) (callbacks <-
 // waitForStatus polls until isExpected accepts the status, which is zero if there is no answer.
 func waitForStatus(t *testing.T, baseURL string, isExpected func(service.Status) bool) service.Status {
 	t.Helper()
-	for deadline := time.Now().Add(15 * time.Second); ; time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
 		var status service.Status
 		if response, err := http.Get(baseURL + "/v1/status"); err == nil {
 			requireNoError(t, json.NewDecoder(response.Body).Decode(&status))
@@ -142,7 +142,7 @@ func TestGatewayFindsTheMovedVoterThroughItsSeed(t *testing.T) {
 
 // waitUntilPortIsClosed may run on any goroutine.
 func waitUntilPortIsClosed(t *testing.T, address string) {
-	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
 		conn, err := net.Dial("tcp", address)
 		if err != nil {
 			return

@@ -58,10 +58,17 @@ func TestGeneratorsShareALog(t *testing.T) {
 }
 
 func TestLoadWithoutDurationEndsWithTheContext(t *testing.T) {
-	config := new(fakeCluster).startServers(t)
-	config.Duration = 0
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	cluster := new(fakeCluster)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	// The first append shows that the load has started, which takes longer on busy CPUs.
+	startTimer := sync.OnceFunc(func() { time.AfterFunc(time.Second, cancel) })
+	cluster.interceptAppend = func(_ service.Member, request event.Append, callback service.AppendCallback) {
+		startTimer()
+		callback(cluster.storeAppend(request))
+	}
+	config := cluster.startServers(t)
+	config.Duration = 0
 	runSuccessfully(ctx, t, config)
 }
 
@@ -85,7 +92,7 @@ func TestAppendsFailAfterTheTimeout(t *testing.T) {
 		callback(event.Receipt{}, problem.Errorf(problem.StorageFull, "no space"))
 	}}
 	config := cluster.startServers(t)
-	config.Rate, config.Timeout = 100, time.Second
+	config.Rate, config.Timeout = 100, 4*time.Second // The timeout also bounds the connection attempts.
 	result, err := Run(t.Context(), config)
 	if err != nil || !result.IsVerified || result.P50.IsFinite() || result.MaxAckGap != 500 ||
 		result.Err() == nil || !strings.Contains(result.Err().Error(), "storage_full") {

@@ -54,6 +54,8 @@ func TestProcessThatDeniesItsLeadershipIsRedialed(t *testing.T) {
 	waitUntil(t, "the gateway redials b", func() bool { return b.gatewayConn.Load() != oldConn })
 	b.isOutdated.Store(false)
 	b.server.Announce()
+	// After forward.NoQuorumTimeout without a route, the gateway would refuse the append instead of holding it.
+	waitUntil(t, "the gateway has a route to b", func() bool { return gateway.GetLeadership().Leader == "b" && gateway.GetLeadership().HasQuorum })
 	requireOffset(t, startAppend(gateway, "second"), 1)
 }
 

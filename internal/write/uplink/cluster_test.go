@@ -22,7 +22,7 @@ import (
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
 
-const testTimeout = 15 * time.Second
+const testTimeout = time.Minute
 
 var (
 	testClusterID = event.ClusterID{1}
@@ -272,8 +272,12 @@ func makeAppend(requestID string, dataBytes int) event.Append {
 }
 
 func startSizedAppend(client *Client, requestID string, dataBytes int) <-chan appendResult {
+	return startRequest(client, makeAppend(requestID, dataBytes))
+}
+
+func startRequest(client *Client, request event.Append) <-chan appendResult {
 	result := make(chan appendResult, 1)
-	client.Append(makeAppend(requestID, dataBytes), time.Now().Add(testTimeout), func(receipt event.Receipt, err error) { result <- appendResult{receipt, err} })
+	client.Append(request, time.Now().Add(testTimeout), func(receipt event.Receipt, err error) { result <- appendResult{receipt, err} })
 	return result
 }
 

@@ -18,7 +18,9 @@ func TestPipelinedAppendsKeepTheirOrder(t *testing.T) {
 	client := newTestCluster(t).startGateway(t.Context())
 	var results []<-chan appendResult
 	for i := range 2000 {
-		results = append(results, startSizedAppend(client, strconv.Itoa(i+1), i*10))
+		request := makeAppend(strconv.Itoa(i+1), i*10)
+		request.WaitsForCapacity = true // On a slow machine, these 20 MB would otherwise be refused as an overload.
+		results = append(results, startRequest(client, request))
 	}
 	for i, result := range results {
 		requireOffset(t, result, event.Offset(i+1))
