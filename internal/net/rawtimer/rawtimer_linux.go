@@ -53,9 +53,3 @@ func (t *Timer) Reset(delay time.Duration) {
 
 // Close does not wait for a callback that has started.
 func (t *Timer) Close() { _ = t.file.Close() }
-
-// SuspendThread sleeps for at most duration without telling the runtime, so no other goroutine runs on this thread's processor meanwhile.
-func SuspendThread(duration time.Duration) {
-	delay := unix.NsecToTimespec(max(duration.Nanoseconds(), 0))
-	_, _, _ = syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0) // A signal only ends it early.
-}

@@ -108,19 +108,29 @@ func (c *Client) SetLog(log CommittedLog) { c.log = log }
 
 // Run keeps a connection to every voter until ctx ends. It then fails the pending requests.
 func (c *Client) Run(ctx context.Context) {
-	timer, err := rawtimer.New(c.handleTimer)
-	if err != nil {
+	if err := c.maintainConnections(ctx); err != nil {
 		c.config.Logger.Error("the uplink stopped", "error", err)
 		c.Close()
-		return
+	}
+}
+
+func (c *Client) maintainConnections(ctx context.Context) error {
+	timer, err := rawtimer.New(c.handleTimer)
+	if err != nil {
+		return err
 	}
 	defer timer.Close()
+	pacer, err := rawtimer.NewPacer()
+	if err != nil {
+		return err
+	}
+	defer pacer.Close()
 	c.applyInput(func(clock.Instant) { c.timer, c.timerDeadline = timer, clock.Never })
 	timer.Reset(0)
 	var peers sync.WaitGroup
 	defer peers.Wait()
 	peers.Go(func() { c.maintainRelayConnection(ctx) })
-	peers.Go(func() { c.runSteps(ctx) })
+	peers.Go(func() { c.runSteps(ctx, pacer) })
 	c.RefreshVoters()
 	for {
 		select {
@@ -128,7 +138,7 @@ func (c *Client) Run(ctx context.Context) {
 			c.updatePeers(ctx, &peers)
 		case <-ctx.Done():
 			c.Close()
-			return
+			return nil
 		}
 	}
 }

@@ -53,21 +53,24 @@ func (c *Client) finishSending() {
 	}
 }
 
-func (c *Client) runSteps(ctx context.Context) {
-	for resumedAt := clock.Now(); ; {
+func (c *Client) runSteps(ctx context.Context, pacer *rawtimer.Pacer) {
+	for {
 		select {
 		case <-c.steps.due:
 		case <-ctx.Done():
 			return
 		}
-		for {
-			runtime.Gosched() // The connections that are readable add their appends first.
-			interval, hasRun := c.runStep()
-			if !hasRun {
-				break
+		roundStart := clock.Now()
+		runtime.Gosched() // The connections that are readable add their appends first.
+		for interval, hasRun := c.runStep(); hasRun; interval, hasRun = c.runStep() {
+			runtime.Gosched() // Writes that were left to other goroutines must not wait.
+			isPaced := interval > 0 && c.config.MaySuspendProcess && runtime.GOMAXPROCS(0) == 1
+			if delay := roundStart.Add(interval).Sub(clock.Now()); isPaced {
+				roundStart = pacer.RunRoundAfter(delay)
+			} else {
+				time.Sleep(delay)
+				roundStart = clock.Now()
 			}
-			c.waitForStep(resumedAt.Add(interval))
-			resumedAt = clock.Now()
 		}
 	}
 }
@@ -78,18 +81,4 @@ func (c *Client) runStep() (interval time.Duration, hasRun bool) {
 	c.steps.isScheduled, interval = hasRun, c.forwarder.GetStepInterval()
 	c.unlockAndPerform(clock.Now(), hasRun)
 	return interval, hasRun
-}
-
-// waitForStep stops a gateway that runs on one thread altogether. Each packet would otherwise wake that
-// thread, which costs five times as much as reading it. Afterwards the runtime polls all sockets at once.
-func (c *Client) waitForStep(stepAt clock.Instant) {
-	if stepAt <= clock.Now() {
-		return
-	}
-	if c.config.MaySuspendProcess && runtime.GOMAXPROCS(0) == 1 {
-		runtime.Gosched() // Writes that were left to other goroutines must not wait.
-		rawtimer.SuspendThread(stepAt.Sub(clock.Now()))
-	} else {
-		time.Sleep(stepAt.Sub(clock.Now()))
-	}
 }
