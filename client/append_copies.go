@@ -73,5 +73,5 @@ func (c *appendCopies) mayBeStored() bool { return c.hasUnknownResult || c.unans
 
 // isFinalRefusal reports whether err ends an append with Config.FailFast.
 func (c *appendCopies) isFinalRefusal(err error) bool {
-	return !c.mayBeStored() && (errors.Is(err, ErrNoQuorum) || errors.Is(err, ErrOverloaded))
+	return !c.mayBeStored() && (errors.Is(err, ErrNoQuorum) || isExcess(err))
 }

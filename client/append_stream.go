@@ -83,7 +83,7 @@ type appendStream struct {
 	// Nothing is sent before retryTime, nor afterwards while needsBudget is true.
 	retryTime   time.Time
 	needsBudget bool
-	// isProbing is true from ErrNoQuorum, or from an ErrOverloaded of the first append, to the next receipt.
+	// isProbing is true from ErrNoQuorum, or from an ErrOverloaded or ErrQuotaExceeded of the first append, to the next receipt.
 	// Meanwhile only the first append is sent, because its successors cannot be stored without it.
 	isProbing bool
 
@@ -139,7 +139,7 @@ func (a *appendStream) applyResult(pending *pendingAppend, failFast bool) {
 	case isRetryable(err) || pending.hadPendingPredecessor && errors.Is(err, ErrPredecessorMissing):
 		pending.state, pending.err = stateWaiting, err
 		a.sendIndex = min(a.sendIndex, int(pending.position.Sequence-a.queue[0].position.Sequence))
-		a.isProbing = a.isProbing || errors.Is(err, ErrNoQuorum) || isFirst && errors.Is(err, ErrOverloaded)
+		a.isProbing = a.isProbing || errors.Is(err, ErrNoQuorum) || isFirst && isExcess(err)
 		if pending.round == a.round && !errors.Is(err, errSessionReplaced) {
 			a.scheduleRetry(err)
 		}

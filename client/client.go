@@ -40,8 +40,8 @@ type Config struct {
 	// before the client closes the connection. If another server answers, the client moves much
 	// sooner, by the round trips that it has measured. Zero selects DefaultSilenceTimeout.
 	SilenceTimeout time.Duration
-	// FailFast makes an append, also of a Producer, return a refusal with [ErrNoQuorum] or
-	// [ErrOverloaded] at once. By default it is retried until the deadline, which hides a failover
+	// FailFast makes an append, also of a Producer, return a refusal with [ErrNoQuorum],
+	// [ErrOverloaded] or [ErrQuotaExceeded] at once. By default it is retried until the deadline, which hides a failover
 	// from the caller. An append that may be stored is retried in either case.
 	FailFast bool
 	// DisableDiscovery restricts the client to Servers.

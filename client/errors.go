@@ -27,6 +27,7 @@ var (
 	ErrPredecessorMissing error = problem.PredecessorMissing
 	ErrRequestIDConflict  error = problem.RequestIDConflict
 	ErrOverloaded         error = problem.Overloaded
+	ErrQuotaExceeded      error = problem.QuotaExceeded
 	ErrNoQuorum           error = problem.NoQuorum
 	ErrLagging            error = problem.Lagging
 	ErrStorageFull        error = problem.StorageFull
@@ -84,7 +85,12 @@ func isServerFailure(err error) bool {
 	return errors.Is(err, ErrUnreachable) || errors.Is(err, ErrNoQuorum) || errors.Is(err, ErrLagging) || errors.Is(err, ErrOutcomeUnknown)
 }
 
-// isRetryable adds overload, which is first retried on the same connection: reconnecting would add load.
+// isExcess reports whether err asks for fewer appends.
+func isExcess(err error) bool {
+	return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrQuotaExceeded)
+}
+
+// isRetryable adds an excess, which is first retried on the same connection: reconnecting would add load.
 func isRetryable(err error) bool {
-	return isServerFailure(err) && !errors.Is(err, errNeverConnected) || errors.Is(err, ErrOverloaded)
+	return isServerFailure(err) && !errors.Is(err, errNeverConnected) || isExcess(err)
 }

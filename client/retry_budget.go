@@ -35,5 +35,5 @@ func needsRetryBudget(err error) bool { return !errors.Is(err, ErrUnreachable) }
 
 // isServed reports whether a call that ended with err shows that the cluster serves requests.
 func isServed(err error) bool {
-	return err == nil || isRefusal(err) && !errors.Is(err, ErrOverloaded) && !isServerFailure(err)
+	return err == nil || isRefusal(err) && !isExcess(err) && !isServerFailure(err)
 }

@@ -310,6 +310,16 @@ paths:
           description: The elections, oldest first
           content: {application/json: {schema: {$ref: "#/components/schemas/ElectionReport"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: List the busiest tokens and topics
+      description: Needs the monitor scope, and a leader.
+      responses:
+        "200":
+          description: The leader's estimates for the last 5 to 10 s
+          content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
       operationId: checkHealth
@@ -563,7 +573,7 @@ components:
         code:
           type: string
           enum: [invalid_request, unauthenticated, forbidden, not_found, trimmed, history_mismatch, predecessor_missing, version_conflict,
-            too_large, request_id_conflict, overloaded, no_quorum, lagging, outcome_unknown, storage_full, superseded]
+            too_large, request_id_conflict, overloaded, quota_exceeded, no_quorum, lagging, outcome_unknown, storage_full, superseded]
         detail: {type: string, description: The cause and the remedy}
         outcome: {type: string, enum: [refused, unknown], description: With unknown the append may be stored. Retry it with the same request ID.}
         status: {type: integer}
@@ -894,6 +904,19 @@ components:
         cause: {type: string}
         reporter: {type: string}
         evidence: {type: string}
+    Usage:
+      type: object
+      required: [tokens, topics]
+      properties:
+        tokens: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/UsageRate"}}
+        topics: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/UsageRate"}}
+    UsageRate:
+      type: object
+      required: [name, events_per_second, bytes_per_second]
+      properties:
+        name: {type: string}
+        events_per_second: {type: number}
+        bytes_per_second: {type: number}
     ElectionReport:
       type: object
       required: [elections, unreachable_voters]

@@ -56,17 +56,18 @@ func formatTokenRow(record tokenstore.Record) []string {
 	for _, scope := range record.Scopes {
 		scopes = append(scopes, string(scope))
 	}
-	return []string{record.ID.String(), record.Name, strings.Join(scopes, ","), record.KeyID, expiry, revoked, formatLimits(record.Limits)}
+	return []string{record.ID.String(), record.Name, strings.Join(scopes, ","), record.KeyID, expiry, revoked, formatLimits(record.Claims)}
 }
 
 // formatLimits names each limit as its flag of `token create` does.
-func formatLimits(limits auth.Limits) string {
+func formatLimits(limits auth.Claims) string {
 	var fields []string
 	for _, field := range [][2]string{{"topics", strings.Join(limits.Topics, ",")}, {"request-id-prefix", limits.RequestIDPrefix}, {"cursor-prefix", limits.CursorPrefix}} {
 		if field[1] != "" {
 			fields = append(fields, field[0]+"="+field[1])
 		}
 	}
+	fields = append(fields, auth.FormatQuota(limits.Quota)...)
 	if limits.RequiresRequestID {
 		fields = append(fields, "require-request-id")
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -79,7 +80,14 @@ func newTokenCreateCommand() *cobra.Command {
 	flags.StringVar(&claims.RequestIDPrefix, "request-id-prefix", "", "permit only request IDs that start with `PREFIX`")
 	flags.StringVar(&claims.CursorPrefix, "cursor-prefix", "", "permit only cursors and Kafka groups whose names start with `PREFIX`")
 	flags.BoolVar(&claims.RequiresRequestID, "require-request-id", false, "refuse Kafka records without the header quorlog-request-id")
+	flags.Uint64Var(&claims.MaxRate, "max-rate", 0, "permit `N` events a second, for all members and all tokens with this name and quota together (default unlimited)")
+	maxBytesRate := flags.String("max-bytes-rate", "", "the same for `SIZE` of events a second, such as 500KB or 2MiB")
 	command.RunE = func(*cobra.Command, []string) (err error) {
+		if flags.Changed("max-bytes-rate") {
+			if claims.MaxBytesRate, err = humanize.ParseBytes(*maxBytesRate); err != nil {
+				return fmt.Errorf("--max-bytes-rate is %.100q; use a size such as 500KB or 2MiB", *maxBytesRate)
+			}
+		}
 		if claims.Scopes, err = auth.ParseScopes(*scopeNames); err != nil {
 			return fmt.Errorf("--scope: %w", err)
 		}
@@ -98,8 +106,12 @@ func validateClaims(claims auth.Claims, flags *pflag.FlagSet) error {
 	switch {
 	case len(claims.Scopes) == 0:
 		return errors.New("--scope is missing; use append, read, monitor or admin, or several with commas")
-	case claims.IsLimited() && slices.Contains(claims.Scopes, auth.ScopeAdmin):
-		return errors.New("--scope admin permits everything, so it takes no --topics, --request-id-prefix, --require-request-id or --cursor-prefix")
+	case (claims.IsLimited() || claims.HasQuota()) && slices.Contains(claims.Scopes, auth.ScopeAdmin):
+		return errors.New("--scope admin permits everything, so it takes no --topics, --request-id-prefix, --require-request-id, --cursor-prefix, --max-rate or --max-bytes-rate")
+	case flags.Changed("max-rate") && claims.MaxRate == 0, flags.Changed("max-bytes-rate") && claims.MaxBytesRate == 0, max(claims.MaxRate, claims.MaxBytesRate) > event.MaxQuota:
+		return fmt.Errorf("--max-rate and --max-bytes-rate take 1 to %d; omit the flag to permit any rate", uint64(event.MaxQuota))
+	case claims.HasQuota() && !slices.Contains(claims.Scopes, auth.ScopeAppend):
+		return errors.New("--max-rate and --max-bytes-rate limit only appends; add --scope append, or omit them")
 	case flags.Changed("topics") && len(claims.Topics) == 0:
 		return errors.New("--topics is empty; name a topic, or omit the flag to permit all")
 	case slices.Contains(claims.Topics, event.WholeLogTopic):

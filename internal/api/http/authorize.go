@@ -32,6 +32,7 @@ var scopesByRoute = map[*route]routeScopes{
 	routes["/v1/members"]:             {get: auth.ScopeAny},
 	routes["/v1/elections"]:           {get: auth.ScopeAny},
 	routes["/v1/replicas"]:            {get: auth.ScopeAny},
+	routes["/v1/usage"]:               {get: auth.ScopeMonitor},
 	routes["/metrics"]:                {get: auth.ScopeAny},
 	routes["/healthz"]:                {get: auth.ScopePublic},
 	routes["/readyz"]:                 {get: auth.ScopePublic},

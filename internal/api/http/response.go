@@ -29,6 +29,7 @@ var statusCodes = map[problem.Code]int{
 	problem.VersionConflict:    http.StatusPreconditionFailed,
 	problem.RequestIDConflict:  http.StatusUnprocessableEntity,
 	problem.Overloaded:         http.StatusTooManyRequests,
+	problem.QuotaExceeded:      http.StatusTooManyRequests,
 	problem.NoQuorum:           http.StatusServiceUnavailable,
 	problem.Superseded:         http.StatusServiceUnavailable,
 	problem.Lagging:            http.StatusServiceUnavailable,

@@ -51,6 +51,7 @@ var routes = map[string]*route{
 	"/v1/members":     {get: endpoint{serve: (*handler).serveMembers}},
 	"/v1/elections":   {get: endpoint{serve: (*handler).serveElections}},
 	"/v1/replicas":    {get: endpoint{serve: (*handler).serveReplicas}},
+	"/v1/usage":       {get: endpoint{serve: (*handler).serveUsage}},
 	"/metrics":        {get: endpoint{serve: (*handler).serveMetrics}},
 	profilePathPrefix: {get: endpoint{(*handler).serveProfile, []string{"seconds", "debug", "gc"}}},
 	"/healthz":        {get: endpoint{serve: (*handler).serveHealth}},

@@ -40,6 +40,16 @@ func (h *handler) serveElections(response http.ResponseWriter, request *http.Req
 	return h.writeDocument(response, request, h.backend.ListElections())
 }
 
+func (h *handler) serveUsage(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	ctx, cancel := newBackendContext(request)
+	defer cancel()
+	usage, err := h.backend.ReportUsage(ctx)
+	if err != nil {
+		return err
+	}
+	return h.writeDocument(response, request, usage)
+}
+
 func (h *handler) serveHealth(response http.ResponseWriter, request *http.Request, _ url.Values) error {
 	return h.writeDocument(response, request, map[string]bool{"alive": true})
 }

@@ -23,6 +23,8 @@ const (
 	overloadTimeout = time.Minute
 	// memoryRetryInterval separates the attempts to reserve memory.
 	memoryRetryInterval = 10 * time.Millisecond
+	// minThrottleTime is the shortest wait for a quota that a client is told of. It exceeds a round trip to the leader.
+	minThrottleTime = 100 * time.Millisecond
 	// maxThrottleTime is far below the request timeouts of clients, which count their pause.
 	maxThrottleTime = time.Second
 	// bulkWindowDivisor gives server.bulkWindow from the memory for clients. That is at most half of what the append path holds.
@@ -97,8 +99,10 @@ func getMemoryTimeout(acks int16, produceTimeout time.Duration) time.Duration {
 // throttle holds the longest pause that the append path has asked a connection for since its last response.
 type throttle struct{ delay atomic.Int64 }
 
-func (t *throttle) recordResult(err error) {
-	if delay := int64(min(problem.GetRetryDelay(err), maxThrottleTime)); delay > t.delay.Load() {
+func (t *throttle) recordResult(err error) { t.recordDelay(problem.GetRetryDelay(err)) }
+
+func (t *throttle) recordDelay(delay time.Duration) {
+	if delay := int64(min(delay, maxThrottleTime)); delay > t.delay.Load() {
 		t.delay.Store(delay)
 	}
 }

@@ -121,6 +121,7 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 		if err := received.grant.AuthorizeAppend(current); err != nil {
 			return err
 		}
+		current.Quota = nil // See waitForQuota.
 		pending.appendBytes += len(current.Payload) + appendOverheadBytes
 	}
 	if err := c.checkOrder(pending); err != nil {

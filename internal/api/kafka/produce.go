@@ -86,6 +86,11 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 	if len(body.batches) == 0 {
 		return errEmptyProduce
 	}
+	charge, err := c.waitForQuota(ctx, produce)
+	if err != nil {
+		return err
+	}
+	defer c.settleCharge(&charge)
 	c.memory.pin()
 	defer c.memory.unpin()
 	if err := c.runs.evictRuns(&c.memory); err != nil {
@@ -97,7 +102,7 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 		pending := &pendingBatch{producedBatch: produced, omitsAnswer: body.acks == 0}
 		selected, err := produce.filter.admitPartition(ctx, produced.topic, produced.partition)
 		err = cmp.Or(err, checkBatchBytes(selected.topic, len(produced.encoded)))
-		batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body))
+		batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body), charge.refusal)
 		// A refused batch joins its run too, so that its successors are refused.
 		if !errors.Is(err, errRepeatedPartition) {
 			pending.err = cmp.Or(pending.err, c.joinRun(pending))
@@ -115,6 +120,7 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 		}
 		if pending.run != nil {
 			c.startBatch(ctx, produce, pending)
+			charge.deductBatch(pending)
 		}
 		produce.batches, batches[i] = append(produce.batches, pending), nil
 		produce.encodedBytes, produce.addedBytes = produce.encodedBytes+len(pending.encoded), produce.addedBytes+pending.addedBytes

@@ -90,13 +90,13 @@ func (g *Grant) AuthorizeRequestID(requestID string) error {
 	return problem.Errorf(problem.Forbidden, "the token %q is limited to request IDs that start with %q, and may not use %.300q", g.claims.Name, g.claims.RequestIDPrefix, requestID)
 }
 
-// AuthorizeAppend checks the request ID and the topics of a valid append, and sets its Writer.
+// AuthorizeAppend checks the request ID and the topics of a valid append, and sets its Writer and Quota.
 // Its After may be any request ID, so that an append can follow another application's.
 func (g *Grant) AuthorizeAppend(request *event.Append) error {
 	if _, isEpoch := event.ParseKafkaEpoch(request.After); isEpoch {
 		return problem.Errorf(problem.InvalidRequest, "after is %.300q, which names the epoch of a Kafka producer; name an append", request.After)
 	}
-	if request.Writer = g.GetTokenName(); g.HasTopicLimit() {
+	if request.Writer, request.Quota = g.GetTokenName(), g.GetQuota(); g.HasTopicLimit() {
 		for topic := range request.IterateTopics {
 			if err := g.AuthorizeTopic(topic); err != nil {
 				return err

@@ -27,6 +27,17 @@ func TestLimitsAreSigned(t *testing.T) {
 	}
 }
 
+// Clients of v0.3.0 refuse a token with a newer version.
+func TestQuotaIsSignedInTheFirstVersion(t *testing.T) {
+	for _, quota := range []event.Quota{{MaxRate: 1}, {MaxBytesRate: event.MaxQuota}, {MaxRate: 200, MaxBytesRate: 5000}} {
+		claims := Claims{Scopes: []Scope{ScopeAppend}, Quota: quota}
+		decoded, err := ReadClaims(SignToken(claims, trustedKey))
+		if err != nil || decoded.Quota != quota || !reflect.DeepEqual(decoded.Scopes, claims.Scopes) || claims.GetVersion() != unlimitedClaimsVersion {
+			t.Errorf("%+v has version %d, and decodes as %+v with the error %v", claims, claims.GetVersion(), decoded, err)
+		}
+	}
+}
+
 func prepareAppendCheck(t testing.TB) (check func()) {
 	grant := &Grant{claims: newDepotClaims()}
 	request, err := event.NewAppend("depot-7/a", "", event.Event{Topic: "scans", Data: make([]byte, 500)})

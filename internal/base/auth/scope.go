@@ -15,11 +15,11 @@ const (
 	ScopeAppend Scope = "append"
 	// ScopeRead covers reads, tails and cursors.
 	ScopeRead Scope = "read"
-	// ScopeMonitor permits only what every token does, such as status and metrics.
+	// ScopeMonitor adds the names of the busiest tokens and topics to what every token may read, such as status and metrics.
 	ScopeMonitor Scope = "monitor"
 	// ScopeAdmin includes every other scope. A request that declares no scope needs it.
 	ScopeAdmin Scope = "admin"
-	// ScopeKeyHolder is ScopeMonitor and attestations, without the need for a list of revoked tokens. Only
+	// ScopeKeyHolder is ScopeAny and attestations, without the need for a list of revoked tokens. Only
 	// the CLI signs it, for one command. A revocation would not restrict its holder, who has the signing key.
 	ScopeKeyHolder Scope = "key-holder"
 )

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
@@ -80,6 +81,8 @@ type Claims struct {
 	// ExpiresAt is zero for a token that never expires.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	Limits
+	// Quota limits the appends of all tokens with this name and quota together.
+	event.Quota
 }
 
 // HasExpired reports whether the token is invalid at now.
@@ -109,9 +112,13 @@ func (c Claims) Encode(encoder *wire.Encoder) {
 	encoder.PutString(c.Cluster)
 	encoder.PutString(c.Name)
 	encoder.PutUvarint(uint64(max(0, c.ExpiresAt.Unix())))
-	encoder.PutUvarint(uint64(len(c.Scopes)))
+	quotaScopes := FormatQuota(c.Quota)
+	encoder.PutUvarint(uint64(len(c.Scopes) + len(quotaScopes)))
 	for _, scope := range c.Scopes {
 		encoder.PutString(string(scope))
+	}
+	for _, scope := range quotaScopes {
+		encoder.PutString(scope)
 	}
 	if c.IsLimited() {
 		c.encode(encoder)
@@ -131,6 +138,8 @@ func DecodeClaims(decoder *wire.Decoder, version ClaimsVersion) (decoded Claims)
 	for range decoder.ReadCount() {
 		decoded.Scopes = append(decoded.Scopes, Scope(decoder.ReadString()))
 	}
+	decoded.MaxBytesRate = decoded.takeLimit(maxBytesRatePrefix)
+	decoded.MaxRate = decoded.takeLimit(maxRatePrefix)
 	if version != unlimitedClaimsVersion {
 		decoded.Limits = decodeLimits(decoder, version)
 	}

@@ -41,6 +41,8 @@ type Append struct {
 	// Writer is the name of the client's token, or empty. The member that authenticated the client sets it.
 	// Encode omits it, so no client can. It may alias the same memory as Payload.
 	Writer string
+	// Quota is that of the client's token, or nil. It is neither stored nor encoded.
+	Quota *Quota
 	// AttemptNumber counts the client's attempts from 1, or is 0 if the client does not count them.
 	// It only orders admission in an overload, and is not stored.
 	AttemptNumber uint32

@@ -123,12 +123,17 @@ func validateTopicRuns(decoder *wire.Decoder, eventCount int) error {
 // IterateTopics yields the topics of a valid append's events, once for each run. They alias
 // Payload, and are empty for events without a topic. It scans the payload.
 func (a Append) IterateTopics(yield func(topic string) bool) {
+	a.IterateTopicRuns(func(topic string, _ int) bool { return yield(topic) })
+}
+
+// IterateTopicRuns is IterateTopics with the number of events in each run.
+func (a Append) IterateTopicRuns(yield func(topic string, eventCount int) bool) {
 	decoder := wire.NewDecoder(a.Payload)
 	if skipEvents(decoder, a.EventCount); decoder.Len() == 0 {
-		yield("")
+		yield("", a.EventCount)
 	}
 	for decoder.Len() > 0 {
-		if !yield(decodeTopicRun(decoder).topic) {
+		if run := decodeTopicRun(decoder); !yield(run.topic, run.eventCount) {
 			return
 		}
 	}

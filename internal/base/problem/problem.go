@@ -25,6 +25,7 @@ const (
 	RequestIDConflict  Code = "request_id_conflict"
 	HistoryMismatch    Code = "history_mismatch"
 	Overloaded         Code = "overloaded"
+	QuotaExceeded      Code = "quota_exceeded"
 	NoQuorum           Code = "no_quorum"
 	Lagging            Code = "lagging"
 	StorageFull        Code = "storage_full"
@@ -46,7 +47,7 @@ func (c Code) Error() string { return string(c) }
 type Error struct {
 	Code   Code
 	Detail string
-	// RetryDelay, unless 0, is how long the client should wait after Overloaded. Encode omits it.
+	// RetryDelay, unless 0, is how long the client should wait after Overloaded or QuotaExceeded. Encode omits it.
 	RetryDelay time.Duration
 }
 

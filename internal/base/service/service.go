@@ -31,6 +31,8 @@ type Backend struct {
 	LeadershipTransferrer
 	VoterAssigner
 	Trimmer
+	QuotaAcquirer
+	UsageReporter
 	// GetLogStart, unless nil, returns the last trimmed batch that this member knows of. It does not block.
 	GetLogStart  func() event.LogPosition
 	HistoryGuard HistoryGuard

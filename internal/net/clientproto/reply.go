@@ -75,7 +75,11 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 	case KindDocument:
 		return conn.Queue(r.Kind, encoder.Buffer, r.Document)
 	case KindProblem:
-		r.Problem.Encode(&encoder)
+		failure := *r.Problem
+		if failure.Code == problem.QuotaExceeded && conn.Version() < wire.Version4 {
+			failure.Code = problem.Overloaded // Such a client would not retry after an unknown code, and its Producer would fail.
+		}
+		failure.Encode(&encoder)
 		if delay := r.Problem.RetryDelay.Milliseconds(); delay > 0 && conn.Version() >= wire.Version4 {
 			encoder.PutUvarint(uint64(delay))
 		}

@@ -14,13 +14,18 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/state/setting"
 	"github.com/quorlog/quorlog/internal/state/topic"
+	"github.com/quorlog/quorlog/internal/write/throttle"
 )
 
-func (h *Host) newBackend(role Role) service.Backend {
+func (h *Host) newBackend(role Role) (_ service.Backend, runQuotas func(context.Context)) {
 	resources := budget.NewResources(h.Config.Memory.GetClientLimits())
 	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink), &resources.CPURefusalCount)
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: appender.CountAppends}
-	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer, Resources: resources}
+	// The wait for a quota is no part of the measured wait, or one throttled producer would raise the p99 of the cluster.
+	throttled := throttle.NewAppender(appender, h.Uplink, int(h.Config.Memory.PendingBytes/quotaMemoryDivisor))
+	h.Metrics.RegisterQuotaRefusals(throttled.CountRefusals)
+	backend := service.Backend{Appender: throttled, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer, Resources: resources}
+	backend.QuotaAcquirer, backend.UsageReporter = throttled, adapter
 	if role.AddCursorStatus != nil {
 		backend.Inspector = cursorInspector{Inspector: adapter, addCursorStatus: role.AddCursorStatus}
 	}
@@ -50,7 +55,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	if role.Recoverer == nil {
 		backend.Recoverer = adapter
 	}
-	return backend
+	return backend, throttled.Run
 }
 
 // cursorInspector is a voter's service.Inspector and service.CursorReporter.

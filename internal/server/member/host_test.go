@@ -49,7 +49,7 @@ func TestFollowerRefusesAppendsAndAttestations(t *testing.T) {
 	config := makeVoterConfig()
 	config.Role, config.Voters, config.JoinAddresses = service.RoleFollower, nil, []string{"127.0.0.1:1"}
 	config.ClusterID = event.ClusterID{1}
-	backend := openHost(t, config).newBackend(Role{})
+	backend, _ := openHost(t, config).newBackend(Role{})
 	var appendError error
 	backend.Append(event.Append{}, time.Now(), func(_ event.Receipt, err error) { appendError = err })
 	requireErrorText(t, appendError, "invalid_request: b is a follower")

@@ -50,7 +50,8 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 		role.Reader = service.AuthorizedReader{Reader: role.Reader}
 		h.Metrics.RegisterTokens(h.Identity.Authenticator)
 	}
-	backend, kafkaConsumers := h.newBackend(role), kafkaapi.NewConsumerTracker(h.Config.Role)
+	backend, runQuotas := h.newBackend(role)
+	kafkaConsumers := kafkaapi.NewConsumerTracker(h.Config.Role)
 	backend.IsKafkaConsumerMissing, backend.ListSharedKafkaKeys = kafkaConsumers.IsConsumerMissing, h.kafkaSharedKeys.ListKeys
 	h.Metrics.RegisterStatus(backend.Inspector)
 	h.Metrics.InstrumentReads(backend.ReadSupport, backend.Resources.ClientMemory)
@@ -72,6 +73,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 		go h.storeResolvedAddresses(ctx)
 	}
 	defer StartComponent(h.Uplink.Run)()
+	defer StartComponent(runQuotas)()
 	defer StartComponent(h.runGossip)()
 	defer StartComponent(func(ctx context.Context) { h.maintainCredentials(ctx, role) })()
 	h.Config.Logger.Info("listening", "role", h.Config.Role, "address", h.Config.AdvertiseAddress, "http_url", h.HTTPURL)

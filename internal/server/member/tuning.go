@@ -57,3 +57,6 @@ const (
 	maxProbeInterval   = time.Minute
 	drainCheckInterval = 20 * time.Millisecond
 )
+
+// quotaMemoryDivisor gives the memory of the appends that wait for their quota from that of the unacknowledged ones.
+const quotaMemoryDivisor = 2

@@ -26,7 +26,9 @@ import (
 	"github.com/quorlog/quorlog/internal/server/voter/node"
 	"github.com/quorlog/quorlog/internal/server/voter/sequencing"
 	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/write/throttle"
 	"github.com/quorlog/quorlog/internal/write/uplink"
+	"github.com/quorlog/quorlog/internal/write/usage"
 )
 
 // consensus is the protocol loop. Whichever goroutine has an input steps the node under the
@@ -48,6 +50,8 @@ type consensus struct {
 	features     *featureLevel
 	mesh         *mesh
 	assigner     *assigner
+	quotas       throttle.Server
+	usage        usage.Meter
 	tieredLog    *tieredLog
 	creation     *creation
 	forker       *forker

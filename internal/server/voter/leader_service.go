@@ -16,6 +16,7 @@ type leaderService struct{ consensus *consensus }
 
 // PrepareBlock implements uplink.Leader.
 func (l leaderService) PrepareBlock(requests []sequencer.Request) (submit func()) {
+	l.consensus.usage.ObserveRequests(clock.Now(), requests)
 	return l.consensus.pipeline.PrepareBlock(requests)
 }
 

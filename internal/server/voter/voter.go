@@ -116,6 +116,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 		stopServing(nil)
 	})()
 	storage := &storage{store: store, consensus: c, fail: stopServing}
+	host.Metrics.RegisterUsage(func() service.Usage { return c.usage.ReportUsage(clock.Now()) })
 	host.Metrics.RegisterBackgroundSpeed(host.Scheduler.GetRelativeSpeed)
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	if c.forker.isHeld {

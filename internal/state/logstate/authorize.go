@@ -8,8 +8,12 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-// OperationAssignVoter starts a call that the voter serves instead of its Server.
-const OperationAssignVoter uint8 = 128
+// These start calls that the voter serves instead of its Server.
+const (
+	OperationAssignVoter uint8 = iota + 128
+	OperationGrantPermits
+	OperationReportUsage
+)
 
 // AuthorizeCall limits the writes of followers and gateways to the keys that they write for
 // clients. role is from the caller's certificate, and empty without credentials.

@@ -24,8 +24,8 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	if record.IsLimited() && s.GetFeatureLevel() < wire.FeatureLevel2 {
 		return problem.Errorf(problem.InvalidRequest, "a token with limits needs feature level 2; upgrade the members that `quorlog status` names")
 	}
-	if record.RequiresRequestID && s.GetFeatureLevel() < wire.FeatureLevel4 {
-		return problem.Errorf(problem.InvalidRequest, "--require-request-id needs feature level 4; upgrade the members that `quorlog status` names")
+	if (record.RequiresRequestID || record.HasQuota()) && s.GetFeatureLevel() < wire.FeatureLevel4 {
+		return problem.Errorf(problem.InvalidRequest, "each of --max-rate, --max-bytes-rate and --require-request-id needs feature level 4; upgrade the members that `quorlog status` names")
 	}
 	if record.CreationIndex, err = s.findCreationIndex(ctx, record); err != nil {
 		return err

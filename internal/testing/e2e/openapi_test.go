@@ -139,7 +139,7 @@ func TestOpenAPIDescribesARunningCluster(t *testing.T) {
 		}
 	}
 	for _, name := range checker.cluster.ListMembers().ListNames() {
-		for _, path := range []string{"/v1/status", "/v1/replicas", "/v1/members", "/v1/elections", "/healthz", "/metrics", "/"} {
+		for _, path := range []string{"/v1/status", "/v1/replicas", "/v1/members", "/v1/elections", "/v1/usage", "/healthz", "/metrics", "/"} {
 			checker.checkExchange(name, "GET "+path, "", 200)
 		}
 	}

@@ -72,6 +72,7 @@ func TestDashboardRemovesItsDataOnSignOutAndOnRevocation(t *testing.T) {
 
 	page.submitToken(cluster.createTokenText("read"))
 	page.waitForText("#summary", "with a quorum")
+	page.waitForText("#busiest-tokens-note", "need a token with the monitor scope")
 	page.findEvents("Offset", "0")
 	page.waitForText("#lookup-events", "Request ID\npayment-1", "Writer\nappend")
 	cluster.runCommand("token", "revoke", "read")

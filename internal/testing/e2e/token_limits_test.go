@@ -231,6 +231,7 @@ func TestTokenCreateRefusesInvalidLimits(t *testing.T) {
 	for flags, expected := range map[string]string{
 		"--topics=": "--topics is empty", "--topics a/b": `topic is "a/b"`, "--topics events": "the whole log", longTopics: "the limit is 2048",
 		"--request-id-prefix=": "--request-id-prefix has 0 bytes", "--cursor-prefix=": "--cursor-prefix has 0 bytes", "--scope admin --topics a": "permits everything",
+		"--max-rate 0": "take 1 to", "--max-bytes-rate 0B": "take 1 to", "--max-bytes-rate fast": "use a size", "--max-rate 5": "limit only appends",
 	} {
 		c.expectCommand(c.admin, "token create --name a --scope read "+flags, 1, expected)
 	}

@@ -9,9 +9,11 @@ import { fetchSnapshot } from "./snapshot.js";
 import { renderSummary } from "./summary.js";
 import { TrafficPanels } from "./traffic.js";
 import { refreshMilliseconds } from "./tuning.js";
+import { UsagePanels } from "./usage.js";
 
 const traffic = new TrafficPanels();
 const elections = new ElectionPanel();
+const usage = new UsagePanels();
 const panels = [traffic, new MemberPanels(), new PositionPanels(), new SettingPanel(), new LookupPanel()];
 let snapshot;
 // refreshError is set while the last refresh has failed.
@@ -55,4 +57,5 @@ document.addEventListener("visibilitychange", renderClock);
 window.addEventListener("resize", renderClock);
 repeatTask(refreshCluster);
 repeatTask(() => elections.refreshRows());
+repeatTask(() => usage.refreshRows());
 repeatTask(renderClock);

@@ -1,0 +1,15 @@
+package event
+
+// MaxQuota bounds both fields of a Quota.
+const MaxQuota = 1 << 40
+
+// Quota limits what the appends of one token name may have each second, in the whole cluster. 0 is no limit.
+type Quota struct {
+	// MaxRate counts events.
+	MaxRate uint64 `json:"max_rate,omitempty"`
+	// MaxBytesRate counts the bytes of Append.Payload.
+	MaxBytesRate uint64 `json:"max_bytes_rate,omitempty"`
+}
+
+// HasQuota reports whether q limits anything.
+func (q Quota) HasQuota() bool { return q != Quota{} }
