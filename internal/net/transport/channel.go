@@ -31,3 +31,6 @@ const ChannelCheckpoint Channel = 33
 
 // ChannelKeyIndex carries lookups by key, and the files of the key index.
 const ChannelKeyIndex Channel = 34
+
+// ChannelStripe is a further TCP stream of a busy connection; see stripes.go.
+const ChannelStripe Channel = 35

@@ -37,6 +37,9 @@ type Conn struct {
 	receiver receiver
 	sender   sender
 	platform platformState
+	// stripes is nil unless the connection may continue on further streams. isAborted tells those how it was closed.
+	stripes   *stripeSet
+	isAborted atomic.Bool
 }
 
 // tcpSocket is a *net.TCPConn, except on the accepting side.
@@ -88,6 +91,7 @@ func (c *Conn) Close() {
 
 // Abort is Close that also discards what the kernel has not yet transmitted, and resets the connection.
 func (c *Conn) Abort() {
+	c.isAborted.Store(true)
 	_ = c.socket.SetLinger(0) // Fails only on a closed socket.
 	c.Close()
 }

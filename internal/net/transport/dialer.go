@@ -49,6 +49,7 @@ func (d Dialer) Dial(ctx context.Context, address string, channel Channel) (*Con
 		conn.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
+	conn.allowStripes(&d, nil)
 	return conn, nil
 }
 

@@ -31,6 +31,7 @@ var channelPolicies = map[Channel]channelPolicy{
 	ChannelTokens:     {dialers: allRoles, servers: voterRoles},
 	ChannelUplink:     {dialers: memberRoles, servers: voterRoles},
 	ChannelFeed:       {dialers: memberRoles, servers: storingRoles},
+	ChannelStripe:     {dialers: memberRoles, servers: storingRoles},
 	ChannelFetch:      {dialers: memberRoles, servers: storingRoles},
 	ChannelKeyIndex:   {dialers: memberRoles, servers: storingRoles},
 	ChannelRelay:      {dialers: gatewayRoles, servers: gatewayRoles},

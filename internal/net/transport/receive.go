@@ -60,6 +60,13 @@ func (c *Conn) HasBufferedFrame() bool {
 // Receive blocks until the next frame has arrived. It returns io.EOF if the peer closed the
 // connection between frames. After any error the caller must Close.
 func (c *Conn) Receive() (Frame, error) {
+	if c.stripes != nil {
+		return c.stripes.receiveFrame()
+	}
+	return c.receiveFrame()
+}
+
+func (c *Conn) receiveFrame() (Frame, error) {
 	r := &c.receiver
 	defer r.memory.Release()
 	hasFrameDeadline := false

@@ -70,6 +70,13 @@ func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
 	if limit := c.peer.Channel.getMaxPayloadBytes(); payloadLength > limit {
 		return fmt.Errorf("frame payload has %d bytes and the limit is %d", payloadLength, limit)
 	}
+	if c.stripes != nil {
+		return c.stripes.queueFrame(kind, payloadLength, parts)
+	}
+	return c.queueFrame(kind, payloadLength, parts)
+}
+
+func (c *Conn) queueFrame(kind Kind, payloadLength int, parts [][]byte) error {
 	if c.ctx.Err() != nil {
 		return net.ErrClosed
 	}
@@ -101,6 +108,9 @@ func IsCopied(part []byte) bool { return len(part) < copyThresholdBytes }
 // Flush writes the queue on the calling goroutine as far as the kernel accepts it at once,
 // and leaves the rest to a background goroutine. A write error closes the connection.
 func (c *Conn) Flush() {
+	for _, stripe := range c.stripes.listStripes() {
+		stripe.Flush()
+	}
 	if c.tls != nil && c.QueuedBytes() > inlineEncryptionBytes {
 		c.FlushAsync()
 		return
@@ -116,6 +126,9 @@ func (c *Conn) Flush() {
 // FlushAsync is Flush with no system call on the calling goroutine. Frames that are queued
 // before the background goroutine runs share one write.
 func (c *Conn) FlushAsync() {
+	for _, stripe := range c.stripes.listStripes() {
+		stripe.FlushAsync()
+	}
 	if c.sender.beginFlush() {
 		go func() {
 			if !c.writeOnce(false) {
@@ -141,9 +154,14 @@ func (c *Conn) FlushAfterYield() {
 	}
 }
 
-// WaitForQueue blocks until at most byteCount flushed bytes remain queued. Bulk senders call
+// WaitForQueue blocks until at most byteCount flushed bytes remain queued on each stream. Bulk senders call
 // it between frames; WaitForQueue(ctx, 0) before Close delivers a last frame.
 func (c *Conn) WaitForQueue(ctx context.Context, byteCount int) error {
+	for _, stripe := range c.stripes.listStripes() {
+		if err := stripe.WaitForQueue(ctx, byteCount); err != nil {
+			return err
+		}
+	}
 	s := &c.sender
 	for {
 		s.mutex.Lock()

@@ -34,6 +34,7 @@ func Serve(ctx context.Context, tcpListener net.Listener, identity *Identity, ha
 		_ = listener.file.Close()
 	})
 	admission := newAdmission(identity)
+	handlers = addStripeHandlers(handlers)
 	for {
 		socket, err := listener.acceptSocket()
 		if err != nil {

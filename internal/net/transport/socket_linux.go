@@ -129,3 +129,14 @@ func SetSocketOption(raw syscall.RawConn, level, option, value int) error {
 	}
 	return os.NewSyscallError("setsockopt", optionError)
 }
+
+// copyUserTimeout gives target the TCP_USER_TIMEOUT of source.
+func copyUserTimeout(target, source syscall.RawConn) error {
+	const level, option = unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT
+	var value int
+	var optionError error
+	if err := source.Control(func(descriptor uintptr) { value, optionError = unix.GetsockoptInt(int(descriptor), level, option) }); err != nil || optionError != nil {
+		return errors.Join(err, optionError)
+	}
+	return SetSocketOption(target, level, option, value)
+}

@@ -54,3 +54,5 @@ func isConnected(syscall.RawConn) bool { return false }
 
 // deferPortSelection needs a socket option that only Linux has.
 func deferPortSelection(_, _ string, _ syscall.RawConn) error { return nil }
+
+func copyUserTimeout(_, _ syscall.RawConn) error { return nil }

@@ -64,5 +64,19 @@ const (
 	inlineEncryptionBytes = 32 << 10
 )
 
+// Stripes.
+const (
+	stripeCount = 4
+	// A connection gets stripes once it has carried stripeLoadBytes within stripeLoadPeriod, which is 56 MB/s.
+	// That exceeds the burst with which a voter catches up, and is under half of what the slowest measured stream carried.
+	stripeLoadBytes   = 32 << 20
+	stripeLoadPeriod  = 600 * time.Millisecond
+	stripeDialTimeout = time.Minute
+	// stripeTurnBytes is less than a full batch.
+	stripeTurnBytes = 96 << 10
+	// stripeQueueLength frames of a stripe are decrypted before their turn.
+	stripeQueueLength = 4
+)
+
 // storedAddressDelay lets a working name server answer before the IP addresses of an earlier process are dialed.
 const storedAddressDelay = 250 * time.Millisecond
