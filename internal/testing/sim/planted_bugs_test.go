@@ -84,8 +84,8 @@ var plantedBugs = []plantedBug{
 	{"cluster-id-ignores-nonces", "consensus/raft/bootstrap.go",
 		"b.initialVoters.encode(&encoder)", ""},
 
-	{"deduplication-forgets-the-uncommitted-tail", "write/sequencer/id_map.go",
-		"state.requestID != requestID)", "state.requestID != requestID || state.status == statusOrdered)"},
+	{"deduplication-forgets-the-uncommitted-tail", "write/sequencer/id_table.go",
+		"} else if exists {", "} else if exists && original.EventCount < 0 {"},
 	{"deduplication-trusts-a-lagging-index", "write/sequencer/id_table.go",
 		"absentBefore >= state.requiredOffset", "absentBefore >= min(1, state.requiredOffset)"},
 	{"state-write-ignores-its-base-index", "state/logstate/machine.go",

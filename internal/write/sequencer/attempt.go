@@ -13,7 +13,7 @@ import (
 // GetQueuedBytes returns what an append counts toward Limits.MaxPendingBytes.
 func GetQueuedBytes(request *event.Append) int { return request.Size() + attemptOverheadBytes }
 
-// attempt is an admitted Request that has no reply yet.
+// attempt is an admitted Request until it has a reply, or is in a batch.
 type attempt struct {
 	*Request
 	state *idState
@@ -21,8 +21,6 @@ type attempt struct {
 	predecessor *idState
 	arrivalTime clock.Instant
 	byteCount   int
-	// isOriginal is true once this copy is in a batch.
-	isOriginal bool
 	// isHeld is true while the attempt waits for a predecessor or a deferred lookup.
 	isHeld bool
 	// isDetached is true once Request shares no memory with its block.
@@ -137,7 +135,7 @@ func (s *Sequencer) unlinkAttempt(current *attempt) *attempt {
 	return current
 }
 
-// removeAttempt accompanies every reply, so an attempt cannot be ordered after its refusal.
+// removeAttempt accompanies every reply to an attempt, so an attempt cannot be ordered after its refusal.
 func (s *Sequencer) removeAttempt(current *attempt) {
 	s.unlinkAttempt(current)
 	current.state.attemptCount--
@@ -146,4 +144,11 @@ func (s *Sequencer) removeAttempt(current *attempt) {
 		s.ids.release(current.predecessor)
 	}
 	s.pending.remove(current)
+}
+
+// recycleAttempt is removeAttempt for an attempt that no caller uses afterwards.
+func (s *Sequencer) recycleAttempt(current *attempt) {
+	s.removeAttempt(current)
+	current.Request = nil
+	s.pending.free.addObject(current)
 }

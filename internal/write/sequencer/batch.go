@@ -19,25 +19,28 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 		s.nextBatchAt = admissionTime
 		return nil
 	}
-	states, batchBytes := s.orderReadyAttempts()
-	if len(states) == 0 {
+	if s.orderReadyAttempts(now); len(s.batchAppends) == 0 {
 		return nil
 	}
 	draft := &event.UnencodedBatch{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, Appends: s.batchAppends}
-	s.batchAppends = nil
+	s.window.add(s.forming)
+	s.forming, s.batchAppends = inflightBatch{}, nil
 	s.lastIndex++
-	s.window.add(states, batchBytes, now)
 	return draft
 }
 
-// orderReadyAttempts moves one batch of appends from ready to batchAppends, and returns their
-// states. `after` is checked here and not on arrival: a queued predecessor can still expire.
-func (s *Sequencer) orderReadyAttempts() (states []*idState, batchBytes int) {
-	states = make([]*idState, 0, min(s.ready.Len(), s.limits.BatchBytes/attemptOverheadBytes))
-	s.batchAppends = make([]event.Append, 0, cap(states))
+// orderReadyAttempts moves one batch of appends from ready to forming and batchAppends.
+// `after` is checked here and not on arrival: a queued predecessor can still expire.
+func (s *Sequencer) orderReadyAttempts(now clock.Instant) {
+	count := s.ready.Len()
+	if appendBytes := s.readyBytes - count*attemptOverheadBytes; appendBytes > s.limits.BatchBytes {
+		count = count*s.limits.BatchBytes/appendBytes*9/8 + 1
+	}
+	s.forming = inflightBatch{appends: make(orderedAppends, 0, count), receipts: make(Replies, 0, count), builtAt: now}
+	s.batchAppends = make([]event.Append, 0, count)
 	for s.ready.GetFirst() != nil {
 		size := s.ready.GetFirst().Append.Size()
-		if batchBytes > 0 && batchBytes+size > s.limits.BatchBytes {
+		if s.forming.byteCount > 0 && s.forming.byteCount+size > s.limits.BatchBytes {
 			break
 		}
 		switch current := s.unlinkAttempt(s.ready.GetFirst()); {
@@ -53,30 +56,30 @@ func (s *Sequencer) orderReadyAttempts() (states []*idState, batchBytes int) {
 				break
 			}
 			s.orderAttempt(current)
-			states = append(states, current.state)
-			batchBytes += size
 		}
 		s.routeReleasedAttempts()
 	}
-	return states, batchBytes
 }
 
 func (s *Sequencer) orderAttempt(current *attempt) {
 	s.batchAppends = append(s.batchAppends, current.Append)
-	current.isOriginal, current.Append.Payload, current.Append.Frame = true, nil, nil
 	state := current.state
 	state.status = statusOrdered
 	state.original = dedup.Original{Offset: s.endOffset, EventCount: current.Append.EventCount, ContentDigest: current.ContentDigest}
 	s.endOffset += event.Offset(current.Append.EventCount)
-	state.referenceCount++
+	s.ids.ordered.add(state)
+	s.forming.addAppend(current)
 	// The waiters of an absent ID are its successors, which have already passed through ready.
 	for state.waiters.GetLast() != nil {
 		s.markReady(s.unlinkAttempt(state.waiters.GetLast()), true)
 	}
-	current.addTo(&state.waiters)
+	if state.referenceCount > 1 {
+		s.forming.addState(state)
+	}
 	if current.chain != nil {
 		s.settleAttempt(current)
 	}
+	s.recycleAttempt(current)
 }
 
 // holdAttempt keeps an attempt until its predecessor is ordered. The predecessor may be in a

@@ -35,15 +35,18 @@ func (s *Sequencer) reserveConfirmationTime(current *attempt) {
 // GetNextExpiry returns when to call NextBatch even without new inputs, or clock.Never.
 func (s *Sequencer) GetNextExpiry() clock.Instant { return min(s.nextExpiry, s.nextBatchAt) }
 
-// expireAttempts scans all pending attempts. In a healthy cluster that happens once for each
+// expireAttempts scans all attempts and uncommitted appends. In a healthy cluster that happens once for each
 // timeout period, which costs less than a priority queue operation for each append.
 func (s *Sequencer) expireAttempts(now clock.Instant) {
 	if now < s.nextExpiry {
 		return
 	}
-	cutoff := now.Add(time.Duration(len(s.pending.attempts)) * scanIntervalPerAttempt)
+	cutoff := now.Add(time.Duration(len(s.pending.attempts)+s.window.appendCount) * scanIntervalPerAttempt)
 	expired, nextExpiry := s.pending.selectExpired(cutoff)
 	s.nextExpiry = nextExpiry
+	for i := range s.window.batches {
+		s.nextExpiry = min(s.nextExpiry, s.failOrderedAppends(&s.window.batches[i], cutoff, errMayStillCommit))
+	}
 	for _, current := range expired {
 		if current.isHeldInChain || current.link.GetList() == &s.released {
 			s.refuseAttempt(current, errChainIncomplete)

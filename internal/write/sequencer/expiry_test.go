@@ -2,6 +2,8 @@ package sequencer
 
 import (
 	"errors"
+	"iter"
+	"maps"
 	"testing"
 	"time"
 
@@ -30,7 +32,7 @@ func TestLateAppendIsOrderedOnlyIfItsCommitCanBeInTime(t *testing.T) {
 
 func TestOnlyCommittedAppendsAreRecorded(t *testing.T) {
 	h, recorded := newHarness(t, GetDefaultLimits()), map[string]dedup.Original{}
-	h.RecordCommitted = func(requestID string, original dedup.Original) { recorded[requestID] = original }
+	h.RecordCommitted = func(originals iter.Seq2[string, dedup.Original]) { maps.Insert(recorded, originals) }
 	h.submitAppend("committed", "")
 	logPosition := h.getLogLogPosition()
 	h.submitAppend("uncommitted", "")

@@ -35,9 +35,9 @@ type idState struct {
 	original dedup.Original
 	// waiters wait for status to rise.
 	waiters attemptList
-	// attemptCount counts the unanswered attempts with this request ID.
+	// attemptCount counts the attempts with this request ID.
 	attemptCount int32
-	// referenceCount counts attempts, a pending lookup, and the window.
+	// referenceCount counts attempts, a pending lookup, and in statusOrdered its batch.
 	referenceCount  int32
 	status          idStatus
 	isLookupPending bool
@@ -57,32 +57,37 @@ func (s *idState) satisfiesAfter() bool {
 
 // idTable holds the request IDs that are in use or that the index may lack.
 //
-// Invariant: states and committed together have every request ID in the log at or after firstOffset.
+// Invariant: ordered has every request ID in the log at or after firstOffset.
 type idTable struct {
 	states      idMap
 	firstOffset event.Offset
-	// committed holds the committed request IDs from firstOffset, in log order.
-	committed     committedIDs
-	indexedOffset event.Offset
-	free          freeList[idState]
+	ordered     orderedIDs
+	// committedOffset is the end of the last committed batch.
+	committedOffset event.Offset
+	indexedOffset   event.Offset
+	free            freeList[idState]
 }
 
 // prefetchBuckets loads the first memory that any operation on hash needs. In a loop of nothing
 // else, the cache misses overlap. The loads are atomic because the compiler would remove plain ones.
 func (t *idTable) prefetchBuckets(hash uint64) {
-	atomic.LoadUint64(t.committed.getBucket(hash))
+	atomic.LoadUint64(t.ordered.getBucket(hash))
 	atomic.LoadPointer((*unsafe.Pointer)(unsafe.Pointer(t.states.getBucket(hash))))
 }
 
-// acquire returns the state of requestID with one more reference. An absentBefore below firstOffset
+// acquireID returns the state of requestID with one more reference. An absentBefore below firstOffset
 // proves nothing: another copy may have been ordered, committed and evicted since the probe.
-func (t *idTable) acquire(requestID string, hash uint64, absentBefore event.Offset) *idState {
+func (s *Sequencer) acquireID(requestID string, hash uint64, absentBefore event.Offset) *idState {
+	t := &s.ids
 	state := t.states.find(requestID, hash)
 	if state == nil {
 		state = t.free.takeObject()
 		*state = idState{requestID: requestID, hash: hash, requiredOffset: t.firstOffset}
-		if original, exists := t.committed.find(requestID, hash); exists {
+		if original, exists := t.ordered.find(requestID, hash); exists && original.Offset < t.committedOffset {
 			state.status, state.original = statusCommitted, original
+		} else if exists {
+			state.status, state.original = statusOrdered, original
+			s.window.findBatch(original.Offset).addState(state)
 		} else if absentBefore >= state.requiredOffset {
 			state.status = statusAbsent
 		}
@@ -99,16 +104,11 @@ func (t *idTable) release(state *idState) {
 	}
 }
 
-func (t *idTable) markCommitted(state *idState) {
-	state.status = statusCommitted
-	t.committed.add(state)
-}
-
-// evictBefore releases the committed IDs before endOffset, except the last retainedCount. endOffset
+// evictBefore releases the committed IDs before endOffset, except the last retainedCount of all IDs. endOffset
 // must not exceed indexedOffset.
 func (t *idTable) evictBefore(endOffset event.Offset, retainedCount int) {
-	for t.committed.getCount() > retainedCount && t.committed.getOldest().original.Offset < endOffset {
-		oldest := t.committed.removeOldest()
+	for t.ordered.getCount() > retainedCount && t.ordered.getOldest().original.Offset < min(endOffset, t.committedOffset) {
+		oldest := t.ordered.removeOldest()
 		t.firstOffset = oldest.Offset + event.Offset(oldest.EventCount)
 	}
 }

@@ -185,8 +185,8 @@ func TestRandomSchedulesStoreEachRequestIDOnce(t *testing.T) {
 		r.advanceTime(testTimeout)
 		r.finishAllWork(t)
 		r.checkInvariants(t)
-		if r.ids.states.count != 0 || r.ids.committed.getCount() > r.limits.CachedIDs || r.pending.byteCount != 0 || r.heldBytes != 0 || r.window.byteCount != 0 {
-			t.Fatalf("an idle sequencer retains %d IDs, %d pending bytes and %d held bytes", r.ids.states.count+r.ids.committed.getCount(), r.pending.byteCount, r.heldBytes)
+		if r.ids.states.count != 0 || r.ids.ordered.getCount() > r.limits.CachedIDs || r.pending.byteCount != 0 || r.heldBytes != 0 || r.window.byteCount != 0 || r.window.pendingBytes != 0 {
+			t.Fatalf("an idle sequencer retains %d IDs, %d pending bytes and %d held bytes", r.ids.states.count+r.ids.ordered.getCount(), r.pending.byteCount, r.heldBytes)
 		}
 	})
 }

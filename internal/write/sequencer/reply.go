@@ -118,9 +118,8 @@ func (s *Sequencer) addError(request *Request, err error) {
 	s.replies = append(s.replies, Reply{Address: request.Address, Err: err})
 }
 
-func (s *Sequencer) addReceipt(request *Request, original dedup.Original, isDuplicate bool) {
-	receipt := event.Receipt{Offset: original.Offset, Count: original.EventCount, Duplicate: isDuplicate}
-	s.replies = append(s.replies, Reply{Address: request.Address, Receipt: receipt})
+func newReceiptReply(request *Request, original dedup.Original, isDuplicate bool) Reply {
+	return Reply{Address: request.Address, Receipt: event.Receipt{Offset: original.Offset, Count: original.EventCount, Duplicate: isDuplicate}}
 }
 
 func hasSameContent(request *Request, original dedup.Original) bool {
@@ -130,7 +129,7 @@ func hasSameContent(request *Request, original dedup.Original) bool {
 // addDuplicateReply answers a request whose ID another copy has committed.
 func (s *Sequencer) addDuplicateReply(request *Request, original dedup.Original) {
 	if hasSameContent(request, original) {
-		s.addReceipt(request, original, true)
+		s.replies = append(s.replies, newReceiptReply(request, original, true))
 		return
 	}
 	s.addError(request, problem.Errorf(problem.RequestIDConflict,
@@ -138,14 +137,8 @@ func (s *Sequencer) addDuplicateReply(request *Request, original dedup.Original)
 }
 
 func (s *Sequencer) acknowledgeAttempt(current *attempt) {
-	if current.isOriginal {
-		s.addReceipt(current.Request, current.state.original, false)
-	} else {
-		s.addDuplicateReply(current.Request, current.state.original)
-	}
-	s.removeAttempt(current)
-	current.Request = nil
-	s.pending.free.addObject(current)
+	s.addDuplicateReply(current.Request, current.state.original)
+	s.recycleAttempt(current)
 }
 
 // refuseAttempt answers with refusal, unless another copy has committed or still can. A duplicate

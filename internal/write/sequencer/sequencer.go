@@ -7,6 +7,7 @@
 package sequencer
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -36,8 +37,8 @@ type Sequencer struct {
 	// FindKafkaEpoch, unless nil, takes event.GetKafkaProducerName. It returns that producer's epoch in the
 	// replicated state, which has applied at least the batches through appliedIndex.
 	FindKafkaEpoch func(producerName string) (epoch int16, appliedIndex event.Index)
-	// RecordCommitted, unless nil, is dedup.Index.RecordCommitted.
-	RecordCommitted func(requestID string, original dedup.Original)
+	// RecordCommitted, unless nil, gets the request IDs of each committed batch. Any goroutine may iterate over them.
+	RecordCommitted func(iter.Seq2[string, dedup.Original])
 
 	limits         Limits
 	admission      Admission
@@ -60,7 +61,7 @@ type Sequencer struct {
 	// kafkaSequences is keyed by event.KafkaSequences.ProducerKey.
 	kafkaSequences chain.Table[orderedSequences]
 
-	// pending holds every unanswered attempt. Each is also in one list or one chain's heap.
+	// pending holds every attempt. Each is also in one list or one chain's heap.
 	pending attemptSet
 	// ready holds attempts whose request ID was absent when they were queued.
 	ready      attemptList
@@ -78,7 +79,9 @@ type Sequencer struct {
 	// commitDuration is the time from the building of the last committed batch of appends to its commit.
 	commitDuration time.Duration
 
-	replies      Replies
+	replies Replies
+	// forming and batchAppends are the batch of the running NextBatch.
+	forming      inflightBatch
 	batchAppends []event.Append
 	// admitted holds the unanswered attempts of the running Submit.
 	admitted []*attempt
@@ -93,7 +96,7 @@ func New(limits Limits, logPosition event.LogPosition) *Sequencer {
 		lastIndex:      logPosition.Index,
 		endOffset:      logPosition.EndOffset,
 		commitIndex:    logPosition.Index,
-		ids:            idTable{states: newIDMap(), committed: newCommittedIDs(), firstOffset: logPosition.EndOffset},
+		ids:            idTable{states: newIDMap(), ordered: newOrderedIDs(), firstOffset: logPosition.EndOffset, committedOffset: logPosition.EndOffset},
 		nextExpiry:     clock.Never,
 		nextBatchAt:    clock.Never,
 	}
@@ -134,7 +137,7 @@ func (s *Sequencer) Submit(now clock.Instant, requests []Request) {
 }
 
 func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint64) {
-	state := s.ids.acquire(request.Append.RequestID, hash, request.AbsentBefore)
+	state := s.acquireID(request.Append.RequestID, hash, request.AbsentBefore)
 	switch orderDeadline := s.getOrderDeadline(now, request); {
 	case s.hasSteppedDown:
 		s.addError(request, ErrNotLeader)
@@ -142,7 +145,7 @@ func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint
 		s.addDuplicateReply(request, state.original)
 	case orderDeadline <= now:
 		s.refuseRequest(request, state, errExpiredUnordered)
-	case s.pending.byteCount-s.heldBytes+s.lookups.getByteCount() >= s.limits.MaxPendingBytes:
+	case s.pending.byteCount+s.window.pendingBytes-s.heldBytes+s.lookups.getByteCount() >= s.limits.MaxPendingBytes:
 		// The append's own size is not counted, or small appends would starve large ones.
 		s.refuseRequest(request, state, ErrQueueFull)
 	default:
@@ -163,7 +166,7 @@ func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idS
 	state.attemptCount++
 	state.hasHadAttempt = true
 	if after := request.Append.After; after != "" && !isKafkaEpoch(after) {
-		admitted.predecessor = s.ids.acquire(after, s.ids.states.hashRequestID(after), 0)
+		admitted.predecessor = s.acquireID(after, s.ids.states.hashRequestID(after), 0)
 		s.lookups.addIfUnresolved(admitted.predecessor, request.ChainPosition.ChainID)
 	}
 	if !request.ChainPosition.IsZero() {
@@ -210,13 +213,13 @@ func (s *Sequencer) SetAdmission(admission Admission) {
 // SetIndexedOffset takes dedup.Index.GetIndexedOffset, which decreases when the index rebuilds.
 func (s *Sequencer) SetIndexedOffset(indexedOffset event.Offset) {
 	s.ids.indexedOffset = indexedOffset
-	s.ids.evictBefore(min(indexedOffset, s.probeOffset), s.limits.CachedIDs)
-	s.ids.evictBefore(indexedOffset, s.limits.CachedIDs+s.limits.MaxBacklogIDs)
+	s.ids.evictBefore(min(indexedOffset, s.probeOffset), s.window.appendCount+s.limits.CachedIDs)
+	s.ids.evictBefore(indexedOffset, s.window.appendCount+s.limits.CachedIDs+s.limits.MaxBacklogIDs)
 }
 
 // IsWaitingForIndex reports whether no batch is built until SetIndexedOffset gets a higher offset.
 func (s *Sequencer) IsWaitingForIndex() bool {
-	return !s.ids.isLogCovered() || s.ids.committed.getCount()-s.limits.CachedIDs >= s.limits.MaxUnindexedIDs
+	return !s.ids.isLogCovered() || s.ids.ordered.getCount()-s.window.appendCount-s.limits.CachedIDs >= s.limits.MaxUnindexedIDs
 }
 
 // Commit acknowledges the appends of all batches through log position.
@@ -225,16 +228,13 @@ func (s *Sequencer) Commit(now clock.Instant, logPosition event.LogPosition) {
 		if age := s.window.getOldestAge(now); age > 0 {
 			s.commitDuration = age
 		}
-		states := s.window.removeOldest(now)
-		s.replies = slices.Grow(s.replies, len(states))
-		for i, state := range states {
-			if i%prefetch.GroupSize == 0 {
-				s.prefetchOrdered(states[i:min(i+prefetch.GroupSize, len(states))])
-			}
-			s.ids.markCommitted(state)
-			if s.RecordCommitted != nil {
-				s.RecordCommitted(state.requestID, state.original)
-			}
+		batch := s.window.removeOldest(now)
+		s.ids.committedOffset, s.replies = batch.endOffset, batch.appendReceipts(s.replies)
+		if s.RecordCommitted != nil {
+			s.RecordCommitted(batch.appends.iterateOriginals)
+		}
+		for _, state := range batch.states {
+			state.status = statusCommitted
 			s.routeAttempts(&state.waiters)
 			s.ids.release(state)
 		}
@@ -244,34 +244,19 @@ func (s *Sequencer) Commit(now clock.Instant, logPosition event.LogPosition) {
 	}
 }
 
-// prefetchOrdered loads what the commit of states uses, which has left the cache since they were ordered.
-// Each loop follows pointers that the previous one has loaded.
-func (s *Sequencer) prefetchOrdered(states []*idState) {
-	for _, state := range states {
-		prefetch.LoadObject(state)
-	}
-	for _, state := range states {
-		s.ids.prefetchBuckets(state.hash)
-		prefetch.LoadString(state.requestID)
-		if original := state.waiters.GetFirst(); original != nil {
-			prefetch.LoadObject(original)
-		}
-	}
-	for _, state := range states {
-		if original := state.waiters.GetFirst(); original != nil {
-			prefetch.LoadObject(&original.Address)
-		}
-	}
-}
-
 // StepDown ends the term. Attempts whose request ID is in an uncommitted batch, and settled duplicates, end as
 // problem.OutcomeUnknown; the others, and all later ones, as problem.NotLeader.
 // The newest rejectedCount batches entered no log, so they count as never built.
 func (s *Sequencer) StepDown(rejectedCount int) {
-	for _, rejected := range s.window.getNewest(rejectedCount) {
-		for _, state := range rejected.states {
-			state.status = statusAbsent
+	for i := range s.window.batches {
+		batch, err := &s.window.batches[i], errLeadershipLost
+		if i >= len(s.window.batches)-rejectedCount {
+			err = ErrNotLeader
+			for _, state := range batch.states {
+				state.status = statusAbsent
+			}
 		}
+		s.failOrderedAppends(batch, clock.Never, err)
 	}
 	s.hasSteppedDown, s.nextExpiry, s.nextBatchAt = true, clock.Never, clock.Never
 	for _, current := range s.pending.selectAttempts(func(*attempt) bool { return true }) {

@@ -11,7 +11,7 @@ func (s *Sequencer) TrimQueues() {
 	s.pending.attempts, s.pending.orderDeadlines = capacity.Trim(s.pending.attempts), capacity.Trim(s.pending.orderDeadlines)
 	s.pending.free, s.ids.free = nil, nil
 	s.ids.states.trimCapacity()
-	s.ids.committed.trimCapacity()
+	s.ids.ordered.trimCapacity()
 }
 
 func getPowerOfTwoAbove(count int) int { return 1 << bits.Len(uint(count)) }

@@ -8,7 +8,7 @@ const (
 	attemptOverheadBytes = 384
 	// maxQueuedControlBytes bounds the memory of waiting state writes.
 	maxQueuedControlBytes = 4 << 20
-	// maxFreeCount is about the number of small appends in a full window.
+	// maxFreeCount is about the number of small appends that wait behind a full window.
 	maxFreeCount = 32 << 10
 	// An eviction frees 1/evictionShareDivisor of Limits.MaxHeldBytes, which amortizes its scan.
 	evictionShareDivisor = 4
@@ -30,8 +30,8 @@ const (
 
 // Hash tables.
 const (
-	// bucketsPerCommittedID lets most searches for a new request ID end without reading an entry.
-	bucketsPerCommittedID = 4
+	// bucketsPerOrderedID keeps the lists short.
+	bucketsPerOrderedID = 2
 	// bucketsPerState makes collisions rare.
 	bucketsPerState = 8
 )

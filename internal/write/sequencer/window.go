@@ -2,15 +2,19 @@ package sequencer
 
 import (
 	"cmp"
+	"sort"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // window holds the uncommitted batches, oldest first.
 type window struct {
 	batches                []inflightBatch
 	appendCount, byteCount int
+	// pendingBytes is the sum of inflightBatch.pendingBytes.
+	pendingBytes int
 	// lastBuiltAt is that of the newest batch with appends.
 	lastBuiltAt clock.Instant
 	// periodBytes were committed since periodStart, and commitRate is the bytes a second of the period before.
@@ -21,35 +25,35 @@ type window struct {
 	minCommitDuration time.Duration
 }
 
-type inflightBatch struct {
-	states    []*idState
-	byteCount int
-	// builtAt is clock.Never for a control batch.
-	builtAt clock.Instant
-}
-
-func (w *window) add(states []*idState, byteCount int, builtAt clock.Instant) {
-	w.batches = append(w.batches, inflightBatch{states: states, byteCount: byteCount, builtAt: builtAt})
-	w.appendCount += len(states)
-	w.byteCount += byteCount
-	if builtAt != clock.Never {
-		w.lastBuiltAt = builtAt
+func (w *window) add(batch inflightBatch) {
+	w.batches = append(w.batches, batch)
+	w.appendCount += len(batch.appends)
+	w.byteCount += batch.byteCount
+	w.pendingBytes += batch.pendingBytes
+	if batch.builtAt != clock.Never {
+		w.lastBuiltAt = batch.builtAt
 	}
 }
 
-func (w *window) removeOldest(now clock.Instant) []*idState {
+// findBatch returns the batch that has the event at offset.
+func (w *window) findBatch(offset event.Offset) *inflightBatch {
+	return &w.batches[sort.Search(len(w.batches), func(i int) bool { return offset < w.batches[i].endOffset })]
+}
+
+func (w *window) removeOldest(now clock.Instant) inflightBatch {
 	if age := w.getOldestAge(now); age > 0 {
 		w.minCommitDuration = min(cmp.Or(w.minCommitDuration, age), age)
 	}
 	oldest := w.batches[0]
 	w.batches[0], w.batches = inflightBatch{}, w.batches[1:]
-	w.appendCount -= len(oldest.states)
+	w.appendCount -= len(oldest.appends)
 	w.byteCount -= oldest.byteCount
+	w.pendingBytes -= oldest.pendingBytes
 	if elapsed := now.Sub(w.periodStart); elapsed >= commitRatePeriod {
 		w.periodStart, w.periodBytes, w.commitRate = now, 0, float64(w.periodBytes)/elapsed.Seconds()
 	}
 	w.periodBytes += oldest.byteCount
-	return oldest.states
+	return oldest
 }
 
 func (w *window) getOldestAge(now clock.Instant) time.Duration {
@@ -58,8 +62,6 @@ func (w *window) getOldestAge(now clock.Instant) time.Duration {
 	}
 	return max(0, now.Sub(w.batches[0].builtAt))
 }
-
-func (w *window) getNewest(count int) []inflightBatch { return w.batches[len(w.batches)-count:] }
 
 // getByteLimit follows the bandwidth-delay product, because a fixed limit would cap the throughput between distant voters.
 // A queue does not raise it, so appends wait where they can still be refused, and a transfer of the leadership has little to drain.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"iter"
+
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
@@ -68,7 +70,7 @@ type Sequencing struct {
 	// GetIndexedSequenceEnd, FindKafkaEpoch and RecordCommitted are passed to each sequencer.
 	GetIndexedSequenceEnd func(producerKey uint64) int64
 	FindKafkaEpoch        func(producerName string) (epoch int16, appliedIndex event.Index)
-	RecordCommitted       func(requestID string, original dedup.Original)
+	RecordCommitted       func(iter.Seq2[string, dedup.Original])
 
 	driver SequencingDriver
 	limits sequencer.Limits

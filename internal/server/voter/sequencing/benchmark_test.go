@@ -142,7 +142,8 @@ func runBlockBenchmark(b *testing.B, blockLength int, isRelayed bool, unknownDup
 				for _, template := range burst {
 					for i, position := range template.idPositions {
 						if i != template.repeatIndex && rand.Float64() >= unknownDuplicateShare {
-							strconv.AppendUint(template.encoded[:position], rand.Uint64()|1<<63, 16)
+							strconv.AppendUint(template.encoded[:position+24], rand.Uint64()>>16|1<<47, 16)
+							strconv.AppendUint(template.encoded[:position], rand.Uint64()>>32|1<<31, 16)
 						}
 					}
 					if err := decoder.Decode(slices.Clone(template.encoded), &received); err != nil {

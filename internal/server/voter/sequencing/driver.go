@@ -2,6 +2,7 @@ package sequencing
 
 import (
 	"context"
+	"iter"
 	"sync"
 	"time"
 
@@ -38,7 +39,7 @@ type driver struct {
 
 func (d *driver) run() {
 	d.sequencing = node.NewSequencing(d, d.config.getLimits())
-	d.sequencing.GetIndexedSequenceEnd, d.sequencing.RecordCommitted = d.index.GetKafkaSequenceEnd, d.index.RecordCommitted
+	d.sequencing.GetIndexedSequenceEnd, d.sequencing.RecordCommitted = d.index.GetKafkaSequenceEnd, d.recordCommitted
 	d.sequencing.FindKafkaEpoch = d.config.FindKafkaEpoch
 	d.deliveries.SetLimit(maxDeliveryCount)
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
@@ -108,6 +109,16 @@ func (d *driver) StartDelivery(replies sequencer.Replies) {
 		term, timeout := d.term, d.sequencing.GetSequencer().GetConfirmationTimeout()
 		d.confirmations.Go(func() { d.deliverAfterConfirmation(unconfirmed, term, timeout) })
 	}
+}
+
+// recordCommitted counts as a delivery, so it ends before the index is closed.
+func (d *driver) recordCommitted(originals iter.Seq2[string, dedup.Original]) {
+	d.deliveries.Go(func() error {
+		for requestID, original := range originals {
+			d.index.RecordCommitted(requestID, original)
+		}
+		return nil
+	})
 }
 
 // deliverAfterConfirmation delivers refusals unchanged if the voter still leads term, and otherwise with a temporary error.

@@ -11,9 +11,9 @@ import (
 )
 
 // The hash is the ID's length, so that most IDs collide.
-func TestCommittedIDsEqualAQueue(t *testing.T) {
+func TestOrderedIDsEqualAQueue(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		committed, firstOffset := newCommittedIDs(), event.Offset(0)
+		committed, firstOffset := newOrderedIDs(), event.Offset(0)
 		var queue []string
 		for _, requestID := range rapid.SliceOfN(rapid.StringMatching(`[ab]{1,7}`), 100, 200).Draw(t, "requestIDs") {
 			index := slices.Index(queue, requestID)
