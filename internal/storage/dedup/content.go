@@ -5,15 +5,20 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/minio/highwayhash"
+
 	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // ContentDigest distinguishes a resent append from different events under the same request ID. It is a
-// SipHash with a secret key, because anyone can construct payloads with equal event.ContentHash.
+// HighwayHash with a secret key, because anyone can construct payloads with equal event.ContentHash.
 // The key belongs to this process, so a digest must never be stored or sent.
 type ContentDigest uint64
 
-var digestKey = GenerateKey()
+var digestKey = func() (key [highwayhash.Size]byte) {
+	rand.Read(key[:])
+	return key
+}()
 
 // GenerateKey returns a random Key.
 func GenerateKey() Key {
@@ -23,7 +28,9 @@ func GenerateKey() Key {
 }
 
 // ComputeDigest returns the digest of an event.Append.Payload.
-func ComputeDigest(payload []byte) ContentDigest { return ContentDigest(SipHash(digestKey, payload)) }
+func ComputeDigest(payload []byte) ContentDigest {
+	return ContentDigest(highwayhash.Sum64(payload, digestKey[:]))
+}
 
 // NewOriginal returns the Original of a stored append.
 func NewOriginal(stored event.DirectoryEntry, payload []byte) Original {

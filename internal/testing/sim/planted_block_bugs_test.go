@@ -26,7 +26,7 @@ var plantedBlockBugs = []struct {
 		"block", "TestBatchKeepsOnlyTheFramesWhoseAppendsAreComplete"},
 	{plantedBug{"frame-may-have-trailing-bytes", "base/event/payload_frame.go", "isLast && length == len(blocks)", "isLast"},
 		"block", "TestInvalidFramesAreRejected"},
-	{plantedBug{"tag-omits-the-payload", "write/block/tag.go", "computeHash(a.payloadKey, request.Payload)", "a.payloadKey"},
+	{plantedBug{"tag-omits-the-payload", "write/block/tag.go", "Sum128(request.Payload,", "Sum128(nil,"},
 		"block", "TestRelayCannotChangeATaggedRun"},
 	{plantedBug{"gateway-trusts-its-relay", "write/forward/blocks.go", "isFromRelay && !f.isAuthentic(", "false && !f.isAuthentic("},
 		"forward", "TestForgedRelayReplyCausesDirectResend"},

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"github.com/dchest/siphash"
+	"github.com/minio/highwayhash"
 
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -20,15 +21,18 @@ type Tag [16]byte
 // Fingerprint is a keyed hash of an Entry, so that neither side keeps the payload for a tag.
 type Fingerprint [2]uint64
 
-// Authenticator computes the tags of one ReceiptKey with 128-bit SipHash. It is immutable.
-type Authenticator struct{ payloadKey, entryKey, runKey [2]uint64 }
+// Authenticator computes the tags of one ReceiptKey with 128-bit SipHash, and with HighwayHash for payloads, on which that is three times as fast. It is immutable.
+type Authenticator struct {
+	payloadKey       [highwayhash.Size]byte
+	entryKey, runKey [2]uint64
+}
 
 // NewAuthenticator derives a separate key for each use from key.
 func NewAuthenticator(key ReceiptKey) *Authenticator {
 	derived := sha512.Sum512(key[:])
 	words := wire.NewDecoder(derived[:])
 	readKey := func() [2]uint64 { return [2]uint64{words.ReadUint64(), words.ReadUint64()} }
-	return &Authenticator{payloadKey: readKey(), entryKey: readKey(), runKey: readKey()}
+	return &Authenticator{payloadKey: [highwayhash.Size]byte(words.ReadRaw(highwayhash.Size)), entryKey: readKey(), runKey: readKey()}
 }
 
 func computeHash(key [2]uint64, message []byte) (hash [2]uint64) {
@@ -43,7 +47,8 @@ func appendHash(buffer []byte, hash [2]uint64) []byte {
 // ComputeFingerprint covers everything that the log stores of entry, and what decides whether it is stored.
 func (a *Authenticator) ComputeFingerprint(entry *Entry) Fingerprint {
 	request := &entry.Append
-	message := appendHash(make([]byte, 0, 160), computeHash(a.payloadKey, request.Payload))
+	payloadHash := highwayhash.Sum128(request.Payload, a.payloadKey[:])
+	message := append(make([]byte, 0, 160), payloadHash[:]...)
 	message = binary.AppendUvarint(message, uint64(request.EventCount))
 	for _, field := range [...]string{request.RequestID, request.After, request.Writer} {
 		message = append(binary.AppendUvarint(message, uint64(len(field))), field...)
