@@ -11,7 +11,16 @@ import (
 
 // PayloadFrame is one Zstandard frame with the payloads of consecutive appends, as their sender compressed it.
 // A batch that has exactly those appends in that order stores the frame, and does not compress them again.
-type PayloadFrame struct{ compressed, payloads []byte }
+type PayloadFrame struct {
+	// AppendBytes is the total Append.Size of those appends.
+	AppendBytes          int
+	compressed, payloads []byte
+}
+
+// Contains reports whether payload is part of the frame's memory. f may be nil.
+func (f *PayloadFrame) Contains(payload []byte) bool {
+	return f != nil && uintptr(unsafe.Pointer(unsafe.SliceData(payload)))-uintptr(unsafe.Pointer(unsafe.SliceData(f.payloads))) < uintptr(len(f.payloads))
+}
 
 // AppendPayloadFrame appends one frame with payloads to target. It returns false, and
 // target unchanged, if a batch would store these payloads uncompressed.

@@ -54,7 +54,7 @@ func (e *Encoder) Encode(encoder *wire.Encoder, block *Block, mayCompress bool) 
 	encoder.PutUvarint(uint64(block.InFlightBytes))
 	encoder.PutUvarint(uint64(len(block.Entries)))
 	e.isRepeat = append(e.isRepeat[:0], make([]bool, len(block.Entries))...)
-	if mayCompress && len(block.Entries) >= frameEventCount {
+	if mayCompress && len(block.Entries) >= minFrameEventCount {
 		e.SentIDs.markRepeats(block.Entries, e.isRepeat)
 	}
 	previous := new(Entry)
@@ -67,12 +67,8 @@ func (e *Encoder) Encode(encoder *wire.Encoder, block *Block, mayCompress bool) 
 		previous = entry
 	}
 	for appends := e.chunked; len(appends) > 0; {
-		count := 0
-		if mayCompress {
-			count = countFrameAppends(appends)
-		}
-		isCompressed := count > 0
-		if !isCompressed || countFrameAppends(appends[count:]) == 0 {
+		isCompressed, count := mayCompress && countFrameAppends(appends, minFrameEventCount) > 0, countFrameAppends(appends, frameEventCount)
+		if !isCompressed || countFrameAppends(appends[count:], frameEventCount) == 0 {
 			count = len(appends)
 		}
 		e.encodeChunk(encoder, appends[:count], isCompressed)
@@ -82,12 +78,12 @@ func (e *Encoder) Encode(encoder *wire.Encoder, block *Block, mayCompress bool) 
 	e.chunked = e.chunked[:0]
 }
 
-// countFrameAppends returns how many of the first appends fill a frame, or 0 if all of them do not.
-func countFrameAppends(appends []*event.Append) int {
+// countFrameAppends returns how many of the first appends have minEventCount events and minFrameBytes, or 0 if all of them have less.
+func countFrameAppends(appends []*event.Append, minEventCount int) int {
 	eventCount, byteCount := 0, 0
 	for i, request := range appends {
 		eventCount, byteCount = eventCount+request.EventCount, byteCount+len(request.Payload)
-		if eventCount >= frameEventCount && byteCount >= minFrameBytes {
+		if eventCount >= minEventCount && byteCount >= minFrameBytes {
 			return i + 1
 		}
 	}
@@ -257,21 +253,24 @@ func (d *Decoder) decodeChunks(decoder *wire.Decoder, entries []Entry, payloadBy
 			chunkBytes += payload.length
 		}
 		var payloads []byte
+		var frame *event.PayloadFrame
 		if len(compressed) == 0 {
 			payloads = decoder.ReadRaw(chunkBytes)
 		} else {
 			if buffer == nil {
 				buffer = make([]byte, payloadBytes+decodeSlackBytes)
 			}
-			frame := new(event.PayloadFrame)
+			frame = new(event.PayloadFrame)
 			payloads, buffer, entries[chunked[0].entryIndex].Append.Frame = buffer[:chunkBytes], buffer[chunkBytes:], frame
 			if err := frame.Decode(payloads, compressed); err != nil {
 				decoder.Failf("a compressed chunk is invalid: %v", err)
 			}
 		}
 		for i := 0; i < count && decoder.Err() == nil; i++ {
-			length := chunked[i].length
-			entries[chunked[i].entryIndex].Append.Payload, payloads = payloads[:length:length], payloads[length:]
+			request, length := &entries[chunked[i].entryIndex].Append, chunked[i].length
+			if request.Payload, payloads = payloads[:length:length], payloads[length:]; frame != nil {
+				frame.AppendBytes += request.Size()
+			}
 		}
 		chunked, payloadBytes = chunked[count:], payloadBytes-chunkBytes
 	}

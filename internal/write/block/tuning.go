@@ -16,10 +16,11 @@ const (
 
 // Compression; see journal/decisions/blocks.md.
 const (
-	// A frame ends after frameEventCount events and minFrameBytes, and a smaller rest joins the last frame. Larger frames
-	// would be smaller, but the leader compresses a frame again if it drops one of its appends, or has to look one up.
-	frameEventCount = 24
-	minFrameBytes   = 8 << 10
+	// A block is compressed from minFrameEventCount events and minFrameBytes. A frame ends after frameEventCount events, and a smaller
+	// rest joins the last frame. Larger frames would be smaller, but the leader compresses a frame again if it drops one of its appends.
+	minFrameEventCount = 24
+	frameEventCount    = 96
+	minFrameBytes      = 8 << 10
 	// sentIDSlotCount covers a few seconds of one relay at 700,000 appends a second.
 	sentIDSlotCount = 128 << 10
 	// A block in which over 1/maxRepeatShareDivisor of the request IDs are repeated is a resent backlog.

@@ -39,7 +39,12 @@ func (s *Sequencer) orderReadyAttempts(now clock.Instant) {
 	s.forming = inflightBatch{appends: make(orderedAppends, 0, count), receipts: make(Replies, 0, count), builtAt: now}
 	s.batchAppends = make([]event.Append, 0, count)
 	for s.ready.GetFirst() != nil {
-		size := s.ready.GetFirst().Append.Size()
+		// A frame that two batches shared would be compressed again.
+		next := &s.ready.GetFirst().Append
+		size := next.Size()
+		if next.Frame != nil {
+			size = next.Frame.AppendBytes
+		}
 		if s.forming.byteCount > 0 && s.forming.byteCount+size > s.limits.BatchBytes {
 			break
 		}

@@ -25,7 +25,7 @@ import (
 // Leader executes operations on a voter. Each method fails with problem.NotLeader while the
 // voter does not lead. problem.RequestIDConflict must refer to a committed append.
 type Leader interface {
-	// PrepareBlock does the work on requests that needs no order. submit must follow once, and gives each request its replies. Neither blocks.
+	// PrepareBlock does the work on requests that needs no order. submit must follow once, and gives each request its replies. Neither waits for over a millisecond.
 	PrepareBlock(requests []sequencer.Request) (submit func())
 	service.RequestFinder
 	service.CommitConfirmer

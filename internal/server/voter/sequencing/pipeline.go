@@ -102,7 +102,9 @@ type Pipeline struct {
 	records controlRecords
 	// findSlots keeps FindRequest from occupying all lookup workers.
 	findSlots *semaphore.Weighted
-	stopped   chan struct{}
+	// framedLookupSlots has one unit for each goroutine of resolveFramedRequests.
+	framedLookupSlots *semaphore.Weighted
+	stopped           chan struct{}
 }
 
 // New opens the index. Run closes it.
@@ -121,13 +123,14 @@ func New(config Config) (*Pipeline, error) {
 	inbox := newInbox(config.getLimits().MaxPendingBytes)
 	indexer := newIndexer(index, config.Log, config.Scheduler, config.Logger)
 	return &Pipeline{
-		config:    config,
-		index:     index,
-		inbox:     inbox,
-		indexer:   indexer,
-		lookups:   newLookupPool(indexer),
-		findSlots: semaphore.NewWeighted(lookupWorkerCount / 4),
-		stopped:   make(chan struct{}),
+		config:            config,
+		index:             index,
+		inbox:             inbox,
+		indexer:           indexer,
+		lookups:           newLookupPool(indexer),
+		findSlots:         semaphore.NewWeighted(lookupWorkerCount / 4),
+		framedLookupSlots: semaphore.NewWeighted(framedLookupSlotCount),
+		stopped:           make(chan struct{}),
 	}, nil
 }
 
@@ -156,7 +159,7 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	p.inbox.addControl(node.Control{Kind: node.ControlStepDown}, true)
 	close(p.stopped)
 	group.Wait()
-	return nil
+	return p.framedLookupSlots.Acquire(context.WithoutCancel(ctx), framedLookupSlotCount)
 }
 
 // ApplyControl takes the controls of node.Consensus in order. The batches through control.LogPosition are

@@ -11,7 +11,7 @@ import (
 )
 
 // PrepareBlock digests the requests of one block, and probes the index for them. submit passes them to the sequencing goroutine.
-// It retains and modifies requests, and never blocks. Their replies are problem.NotLeader unless the voter leads.
+// It retains and modifies requests, and blocks only in resolveFramedRequests. Their replies are problem.NotLeader unless the voter leads.
 func (p *Pipeline) PrepareBlock(requests []sequencer.Request) (submit func()) {
 	// Only a leader is certain to know the feature level and the refusal, so leadership is read first.
 	isLeader := p.inbox.isLeader()
@@ -26,6 +26,7 @@ func (p *Pipeline) PrepareBlock(requests []sequencer.Request) (submit func()) {
 	}
 	p.index.ProbeAll(len(requests), func(i int) string { return requests[i].Append.RequestID },
 		func(i int, absentBefore event.Offset) { requests[i].AbsentBefore = absentBefore })
+	p.resolveFramedRequests(requests)
 	return func() {
 		if !p.inbox.addBlock(requests) {
 			p.refuseRequests(false, requests, sequencer.ErrNotLeader)

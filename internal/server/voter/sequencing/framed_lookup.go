@@ -1,0 +1,46 @@
+package sequencing
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/write/sequencer"
+)
+
+// resolveFramedRequests looks up the few appends of compressed frames that the index's filters have not excluded. In the sequencer,
+// such an append would wait for its lookup while the rest of its frame is ordered, and the leader would compress all of them again.
+// It waits for at most framedLookupTimeout, and not at all while earlier lookups are slow.
+func (p *Pipeline) resolveFramedRequests(requests []sequencer.Request) {
+	var frame *event.PayloadFrame
+	var unresolved []*sequencer.Request
+	var requestIDs []string
+	for i := range requests {
+		request := &requests[i]
+		if request.Append.Frame != nil {
+			frame = request.Append.Frame
+		}
+		if request.AbsentBefore == 0 && frame.Contains(request.Append.Payload) {
+			unresolved, requestIDs = append(unresolved, request), append(requestIDs, request.Append.RequestID)
+		}
+	}
+	if len(unresolved) == 0 || len(unresolved) > 1+len(requests)/maxFramedLookupDivisor || !p.framedLookupSlots.TryAcquire(1) {
+		return
+	}
+	offsets := make(chan event.Offset, len(requestIDs))
+	go func() {
+		defer p.framedLookupSlots.Release(1)
+		for _, requestID := range requestIDs {
+			result, _ := p.lookups.lookUpInIndex(requestID, nil) // An error leaves the result that proves nothing.
+			offsets <- result.AbsentBefore
+		}
+	}()
+	timeout := time.NewTimer(framedLookupTimeout)
+	defer timeout.Stop()
+	for _, request := range unresolved {
+		select {
+		case request.AbsentBefore = <-offsets:
+		case <-timeout.C:
+			return
+		}
+	}
+}
