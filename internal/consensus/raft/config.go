@@ -2,6 +2,7 @@ package raft
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 )
@@ -15,6 +16,8 @@ type Limits struct {
 	// ResendBytes is how far behind the commit index the leader still serves a voter. A voter
 	// that is further behind pulls from other members. It is also the committed part of the tail.
 	ResendBytes int64
+	// ResendDuration extends ResendBytes to the batches of that much log time, while the tail has at most half of BacklogBytes.
+	ResendDuration time.Duration
 	// BacklogBytes bounds the batches that wait for the local disk.
 	BacklogBytes int64
 	// CongestionBytes is the least that a leader has in flight, to all voters, when it starts to use forwarders.

@@ -77,7 +77,7 @@ func (r *Replica) commitThrough(index event.Index) {
 	if index > r.log.commitIndex {
 		r.effects.Committed = append(r.effects.Committed, r.log.listBatches(r.log.commitIndex, index, math.MaxInt64)...)
 		r.log.commitIndex = index
-		r.log.releaseOldBatches(r.config.Limits.ResendBytes)
+		r.log.releaseOldBatches(&r.config.Limits)
 	}
 }
 
@@ -88,7 +88,7 @@ func (r *Replica) ReportSynced(now clock.Instant, sequence WriteSequence) {
 	count := int(sequence - r.writes.synced)
 	r.log.durableIndex = max(r.log.durableIndex, r.writes.pending[count-1].lastIndex)
 	r.writes.pending, r.writes.synced = slices.Delete(r.writes.pending, 0, count), sequence
-	r.log.releaseOldBatches(r.config.Limits.ResendBytes)
+	r.log.releaseOldBatches(&r.config.Limits)
 	switch r.phase {
 	case PhaseBootstrapping:
 		r.advanceBootstrap()

@@ -42,7 +42,7 @@ func (r *Replica) isReplicating(id VoterID) bool {
 
 // canServe reports whether the leader sends the batches after index itself.
 func (r *Replica) canServe(index event.Index) bool {
-	return index >= r.log.base.Index && r.log.countBytes(index, r.log.commitIndex) <= r.config.Limits.ResendBytes
+	return index >= r.log.base.Index && r.log.isRecent(index, &r.config.Limits)
 }
 
 // sendNewBatches sends new batches as far as the window allows, also to the voters for which id forwards.

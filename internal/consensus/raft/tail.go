@@ -86,10 +86,19 @@ func (t *tail) truncateAfter(index event.Index) {
 }
 
 // releaseOldBatches releases durable batches that are more than retainedBytes behind the commit index.
-func (t *tail) releaseOldBatches(retainedBytes int64) {
-	for t.base.Index < t.durableIndex && t.countBytes(t.base.Index, t.commitIndex) > retainedBytes {
+func (t *tail) releaseOldBatches(limits *Limits) {
+	for t.base.Index < t.durableIndex && !t.isRecent(t.base.Index, limits) {
 		t.base, t.basePosition = t.entries[0].batch.LogPosition(), t.entries[0].endPosition
 		t.entries[0] = tailEntry{}
 		t.entries = t.entries[1:]
 	}
+}
+
+// isRecent reports whether the batches after index, which is not before the base, are within Limits.ResendBytes or Limits.ResendDuration.
+func (t *tail) isRecent(index event.Index, limits *Limits) bool {
+	if t.countBytes(index, t.commitIndex) <= limits.ResendBytes {
+		return true
+	}
+	age := t.getLogPosition(t.commitIndex).Timestamp.Time().Sub(t.getLogPosition(index).Timestamp.Time())
+	return age < limits.ResendDuration && t.countBytes(index, t.getLastIndex()) <= limits.BacklogBytes/2
 }

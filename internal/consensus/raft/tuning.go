@@ -27,7 +27,9 @@ const (
 )
 
 // DefaultLimits suit a link of 1 Gbit/s or more.
-var DefaultLimits = Limits{MessageBytes: 1 << 20, WindowBytes: 16 << 20, ResendBytes: 16 << 20, BacklogBytes: 384 << 20, CongestionBytes: 1 << 20}
+var DefaultLimits = Limits{
+	MessageBytes: 1 << 20, WindowBytes: 16 << 20, ResendBytes: 16 << 20, ResendDuration: PauseTimeout, BacklogBytes: 384 << 20, CongestionBytes: 1 << 20,
+}
 
 // Elections.
 const (

@@ -89,7 +89,10 @@ func drawSettings(random *rand.Rand) settings {
 	sequencerLimits.MaxUnindexedIDs = drawElement(random, 16, 256)
 	return settings{
 		voterCount: drawElement(random, 1, 3, 3, 3, 5, 5, 5, 5, 5, 5, 5, 5), gatewayCount: 2, followerCount: 2,
-		raftLimits:      raft.Limits{MessageBytes: drawBytes(), WindowBytes: drawBytes(), ResendBytes: drawBytes(), BacklogBytes: 4 * drawBytes(), CongestionBytes: 600},
+		raftLimits: raft.Limits{
+			MessageBytes: drawBytes(), WindowBytes: drawBytes(), ResendBytes: drawBytes(), BacklogBytes: 4 * drawBytes(), CongestionBytes: 600,
+			ResendDuration: time.Duration(sequencerLimits.CachedIDs) * 25 * time.Millisecond,
+		},
 		sequencerLimits: sequencerLimits, gatewayPendingBytes: 16 << 10, indexMemoryBytes: 64 << 10,
 		segmentBytes: drawElement[int64](random, 4<<10, 32<<10), tailBytes: drawBytes(),
 		indexTableEntries: drawElement(random, 16, 128), indexHashMask: drawElement[uint64](random, math.MaxUint64, 0xFF<<56),
