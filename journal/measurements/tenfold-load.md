@@ -12,6 +12,7 @@ With [blocks](../decisions/blocks.md), one 32-core machine no longer saturates t
 3. With the voters in three regions, how many round trips does a commit take at 140,000 a second?
 4. What limits the cluster once the load hosts have idle cores?
 5. Should the leader send two copies from a fixed rate on, instead of waiting for a congestion?
+6. With striped connections and a leader that compresses nothing twice, what limits the rate, and what makes the p99? One machine has no tunnel, no limit for one stream, and too few cores for 600 gateways.
 
 ## Method
 
