@@ -202,7 +202,6 @@ func FuzzDecodeReply(f *testing.F) {
 	}
 	f.Add(checkRoundTrip(f, Reply{
 		Residence: time.Millisecond, Transit: time.Minute, Credit: Credit{ByteCount: 1 << 20, Latency: time.Second, IsCongested: true},
-		Throttles: []Throttle{{Writer: "depot", Duration: time.Second}},
 		Runs: []Run{
 			{FirstID: 1 << 63, Count: 9, Offset: 7, Tag: Tag{1}}, {FirstID: 3, Count: 1, Outcome: Duplicate}, {FirstID: 4, Count: 2, Outcome: Deferred},
 			{Count: 1, Outcome: Failed, Problem: &problem.Error{Code: problem.Overloaded, Detail: "retry", RetryDelay: time.Second}},

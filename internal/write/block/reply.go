@@ -48,12 +48,6 @@ type Credit struct {
 	IsCongested bool
 }
 
-// Throttle asks a member to delay or refuse the appends of the token called Writer for Duration.
-type Throttle struct {
-	Writer   string
-	Duration time.Duration
-}
-
 // Reply answers transmissions of any of a connection's blocks. One without runs only states the credit.
 type Reply struct {
 	Runs []Run
@@ -61,7 +55,6 @@ type Reply struct {
 	// Transit is that append's Block.GetTransitTime, which omits the time that this reply waits in its receiver.
 	Residence, Transit time.Duration
 	Credit             Credit
-	Throttles          []Throttle
 }
 
 // hasTag is a flag on an encoded Outcome.
@@ -69,21 +62,15 @@ const hasTag = 1 << 7
 
 // Encode writes:
 //
-//	residence µs uvarint | transit µs uvarint | credit bytes uvarint | latency µs uvarint | congested bool | throttle count uvarint | throttle... | run...
-//	throttle  writer bytes | duration µs uvarint
-//	run       outcome u8 | first ID minus the previous run's end ID uvarint, which wraps | count uvarint |
-//	          offset uvarint, or problem and retry delay µs uvarint, or nothing | optional tag 16 bytes
+//	residence µs uvarint | transit µs uvarint | credit bytes uvarint | latency µs uvarint | congested bool | run...
+//	run  outcome u8 | first ID minus the previous run's end ID uvarint, which wraps | count uvarint |
+//	     offset uvarint, or problem and retry delay µs uvarint, or nothing | optional tag 16 bytes
 func (r *Reply) Encode(encoder *wire.Encoder) {
 	encodeDuration(encoder, r.Residence)
 	encodeDuration(encoder, r.Transit)
 	encoder.PutUvarint(uint64(r.Credit.ByteCount))
 	encodeDuration(encoder, r.Credit.Latency)
 	encoder.PutBool(r.Credit.IsCongested)
-	encoder.PutUvarint(uint64(len(r.Throttles)))
-	for _, throttle := range r.Throttles {
-		encoder.PutString(throttle.Writer)
-		encodeDuration(encoder, throttle.Duration)
-	}
 	var endID ID
 	for i := range r.Runs {
 		r.Runs[i].encode(encoder, endID)
@@ -128,10 +115,7 @@ func (r *Reply) Decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
 	r.Residence, r.Transit = decodeDuration(decoder), decodeDuration(decoder)
 	r.Credit = Credit{ByteCount: int(min(decoder.ReadUvarint(), maxCreditBytes)), Latency: decodeDuration(decoder), IsCongested: decoder.ReadBool()}
-	r.Runs, r.Throttles = r.Runs[:0], r.Throttles[:0]
-	for range decoder.ReadCount() {
-		r.Throttles = append(r.Throttles, Throttle{Writer: decoder.ReadString(), Duration: decodeDuration(decoder)})
-	}
+	r.Runs = r.Runs[:0]
 	for endID := ID(0); decoder.Len() > 0; endID = r.Runs[len(r.Runs)-1].GetEndID() {
 		r.Runs = append(r.Runs, decodeRun(decoder, endID))
 	}

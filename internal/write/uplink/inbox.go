@@ -84,7 +84,7 @@ func (s localSender) QueueReply(reply *block.Reply) {
 	// No link is involved, so a wait for a CPU or for the mutex must not count as its queue.
 	input.reply.Residence = block.MaxTimeout
 	if !s.client.tryInput(&input) {
-		input.reply.Runs, input.reply.Throttles = slices.Clone(reply.Runs), slices.Clone(reply.Throttles)
+		input.reply.Runs = slices.Clone(reply.Runs)
 		s.client.queueInput(new(input))
 	}
 }
