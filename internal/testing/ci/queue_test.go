@@ -71,7 +71,7 @@ func TestRunnerReportsAFailureAndRunsTheOtherChecks(t *testing.T) {
 	if _, hasPassed := costs["a/intact"]; err == nil || !strings.Contains(err.Error(), "a/broken") || !hasPassed || len(costs) != 1 {
 		t.Errorf("got costs %v and error %v, expected only a/broken to fail", costs, err)
 	}
-	if !strings.Contains(output.String(), "\ncause\n") || !strings.Contains(output.String(), "\n1 passed, 1 failed\n") {
+	if !strings.Contains(output.String(), " cause\n") || !strings.Contains(output.String(), "\n1 passed, 1 failed\n") {
 		t.Errorf("the output lacks the failed check's output or the counts:\n%s", output.String())
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -16,14 +15,6 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
-
-// maxPrintedBytes bounds the end of a failed job's output that is printed. Its log file has all of it.
-const maxPrintedBytes = 12 << 10
-
-// maxSummaryLength is in characters.
-const maxSummaryLength = 500
-
-var failurePattern = regexp.MustCompile(`FAIL|SETUP ERROR|WARNING: DATA RACE|panic:`)
 
 // Runner runs builds and checks on the CPUs and the free memory of this process, and prints their results.
 type Runner struct {
@@ -74,7 +65,7 @@ func (r *Runner) RunBuilds(ctx context.Context, commands []string) error {
 
 // RunChecks runs the builds of jobs and then all jobs, also after a failure. It returns the costs of those that passed.
 func (r *Runner) RunChecks(ctx context.Context, jobs []Job) (Costs, error) {
-	var builds, failedNames []string
+	var builds []string
 	for _, job := range jobs {
 		if job.Build != "" && !slices.Contains(builds, job.Build) {
 			builds = append(builds, job.Build)
@@ -86,39 +77,30 @@ func (r *Runner) RunChecks(ctx context.Context, jobs []Job) (Costs, error) {
 	}
 	fmt.Fprintf(r.output, "built after %.0f s\n", time.Since(r.startTime).Seconds())
 	var logError error
-	var failureSummary string
+	var failures []Result
 	runJobs(ctx, jobs, r.cpus, r.memoryGiB, func(result Result) {
 		logError = errors.Join(logError, r.printResult(result))
 		if result.Err != nil {
-			failedNames = append(failedNames, result.Name)
-			failureSummary += summarizeFailure(result)
+			failures = append(failures, result)
 		} else {
 			costs[result.Name] = result.Cost
 		}
 	})
 	fmt.Fprintf(r.output, "%sfinished after %.0f s\n%d passed, %d failed\n",
-		failureSummary, time.Since(r.startTime).Seconds(), len(costs), len(failedNames))
-	if len(failedNames) > 0 {
-		return costs, fmt.Errorf("these checks failed: %s", strings.Join(failedNames, " "))
+		reportFailures(failures, maxDetailedReportBytes, "\n    "), time.Since(r.startTime).Seconds(), len(costs), len(failures))
+	if len(failures) > 0 {
+		return costs, fmt.Errorf("these checks failed:\n%s", reportFailures(failures, maxShortReportBytes, " | "))
 	}
 	return costs, errors.Join(logError, context.Cause(ctx))
 }
 
-// summarizeFailure returns the start of a job's output from its first failure, for the end of a run's output.
-func summarizeFailure(result Result) string {
-	start := 0
-	if match := failurePattern.FindIndex(result.Output); match != nil {
-		start = match[0]
-	}
-	return fmt.Sprintf("failed: %s: %.*s\n", result.Name, maxSummaryLength, result.Output[start:])
-}
-
 func (r *Runner) printResult(result Result) error {
 	verdict, details := "PASS", ""
+	logPath := filepath.Join(r.logDirectory, strings.ReplaceAll(result.Name, "/", ".")+".log")
 	if result.Err != nil {
-		verdict, details = "FAIL", fmt.Sprintf("%s\n%v\n", result.Output[max(0, len(result.Output)-maxPrintedBytes):], result.Err)
+		verdict, details = "FAIL", fmt.Sprintf("     %v; see %s\n", result.Err, logPath)
 	}
 	fmt.Fprintf(r.output, "%s %-90s %4.0f s, %4.0f CPU s, at %4.0f s\n%s",
 		verdict, result.Name, result.Cost.WallTime.Seconds(), result.Cost.CPUTime.Seconds(), time.Since(r.startTime).Seconds(), details)
-	return os.WriteFile(filepath.Join(r.logDirectory, strings.ReplaceAll(result.Name, "/", ".")+".log"), result.Output, 0o644)
+	return os.WriteFile(logPath, result.Output, 0o644)
 }
