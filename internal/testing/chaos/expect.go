@@ -71,7 +71,7 @@ func expectNewLeader(r *run) error {
 
 // expectOutcome waits until `quorlog elections` has an episode of voter A with the expected outcome.
 func expectOutcome(expected service.ElectionOutcome) step {
-	return func(r *run) error {
+	return expectUnlessStalled(func(r *run) error {
 		return r.useClient(client.DefaultTimeout, func(inspector *client.Client) error {
 			return r.waitUntil("the outcome "+string(expected), func() error {
 				report, err := inspector.ListElections(r.ctx, "")
@@ -81,7 +81,7 @@ func expectOutcome(expected service.ElectionOutcome) step {
 				return err
 			})
 		})
-	}
+	})
 }
 
 // expectReadyCluster waits until all running members are ready and see one another alive.

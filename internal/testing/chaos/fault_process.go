@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/chaos/fsyncfault"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
@@ -18,10 +22,10 @@ var (
 
 	pause = fault{
 		name:        "pause",
-		start:       callCluster((*localcluster.Cluster).Pause),
+		start:       composeActions(callCluster((*localcluster.Cluster).Pause), applyToEach(stopVoterThreads)),
 		stop:        callCluster((*localcluster.Cluster).Resume),
 		isDisabling: true,
-		// The other threads run on until the one that receives SIGSTOP is scheduled.
+		// A system call that has begun still completes.
 		onsetDelay: 200 * time.Millisecond,
 	}
 	// halt is kill for disconnected members. It frees their memory only on healing, because that takes CPU time from the survivors.
@@ -37,6 +41,18 @@ var (
 		endsProcess: true,
 	}
 )
+
+// stopVoterThreads sends SIGSTOP to each thread of a voter. They would otherwise run on, and could commit in an outage,
+// until the machine schedules the one thread that gets the signal of the process.
+func stopVoterThreads(_ *run, member localcluster.Member) error {
+	if member.Role == service.RoleVoter {
+		threads, _ := procfs.AllThreads(member.PID) // A process or a thread that has exited needs no signal.
+		for _, thread := range threads {
+			_ = unix.Tgkill(member.PID, thread.PID, unix.SIGSTOP)
+		}
+	}
+	return nil
+}
 
 // newCrashFault returns a fault that kills members, and then calls damage on each.
 func newCrashFault(name string, damage func(*run, localcluster.Member) error) fault {

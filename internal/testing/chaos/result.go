@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -72,8 +73,12 @@ func (r *Result) evaluateTargets(targets []Target) {
 	for _, target := range targets {
 		measured := r.getFigure(target.Name)
 		r.Targets = append(r.Targets, TargetResult{Target: target, Measured: measured, IsMet: target.measureExcess(measured) <= 0})
-		if target.isEnforced() && measured > target.Max {
-			r.Failures = append(r.Failures, fmt.Sprintf("%s is %v, expected %v", target.Name, measured, target))
+		limit := target.Max
+		if strings.HasSuffix(target.Name, figureElections) {
+			limit += r.Figures[figureJustifiedElections]
+		}
+		if target.isEnforced() && measured > limit {
+			r.Failures = append(r.Failures, fmt.Sprintf("%s is %v, expected %v; %s is %v", target.Name, measured, target, figureLongestStall, r.getFigure(figureLongestStall)))
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/chaos/netfault"
+	"github.com/quorlog/quorlog/internal/testing/chaos/stall"
 	"github.com/quorlog/quorlog/internal/tools/checker"
 	"github.com/quorlog/quorlog/internal/tools/loadgen"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
@@ -82,11 +83,12 @@ type run struct {
 	result       Result
 	measurements []func(*observations)
 
-	directory string
-	cluster   *localcluster.Cluster
-	load      *loadgen.Generator
-	network   netfault.Network
-	disks     map[string]*disk
+	directory    string
+	cluster      *localcluster.Cluster
+	load         *loadgen.Generator
+	network      netfault.Network
+	stallMonitor *stall.Monitor
+	disks        map[string]*disk
 	// startTime is when the first load started.
 	startTime clock.Instant
 	// controlWindow is the time without a fault before the first step.
@@ -145,7 +147,7 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 	}
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
-	err := composeSteps(startCluster, startLoad)(r)
+	err := composeSteps(startCluster, startStallMonitor, startLoad)(r)
 	r.addFailure(err)
 	if err == nil {
 		r.executeScenario(ctx)
