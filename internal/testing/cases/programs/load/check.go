@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/server/voter/logclock"
 )
 
 type location struct {
@@ -76,6 +77,18 @@ func findTime(since time.Time) int64 {
 	return int64(sort.Search(len(entries), func(index int) bool { return entries[index].timestamp >= since.UnixNano() }))
 }
 
+// findEarliestStart returns the lowest offset at which a read of since may start, where first is findTime(since). A leader that resumes from a pause has
+// stale readings of the other clocks, so its timestamps can be too low by more than logclock.Tolerance. A read includes those events if they may follow since.
+func findEarliestStart(since time.Time, first int64) int64 {
+	earliest := first
+	for offset := first - 1; offset >= 0 && entries[offset].seenTime >= since.UnixNano(); offset-- {
+		if time.Duration(entries[offset].seenTime-entries[offset].timestamp) > logclock.Tolerance {
+			earliest = offset
+		}
+	}
+	return earliest
+}
+
 func checkScan(s *scan) {
 	describe := func() string {
 		return fmt.Sprintf("%s %s next=%d end=%d known=%d count=%d until_reached=%v repeat=%v at %.2f-%.2f", s.source, encodeQuery(s).Encode(), s.next, s.end, s.knownAtStart,
@@ -90,6 +103,10 @@ func checkScan(s *scan) {
 			reportViolation("repeat_since", "%s; the time is at %d", describe(), first)
 		}
 		return
+	}
+	if start := append(s.offsets, s.next)[0]; !s.since.IsZero() && start < first && start >= findEarliestStart(s.since, first) {
+		first = start
+		addCount("early starts of since", 1)
 	}
 	if !s.until.IsZero() {
 		limit = max(first, findTime(s.until))

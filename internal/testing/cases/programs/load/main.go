@@ -1,5 +1,5 @@
 // Command load drives a cluster over the Go client, HTTP and Kafka, records all results and checks the record.
-// Standard input takes the commands "outage-begin", "outage-end", "stop-writers" and "finish".
+// Standard input takes the commands "outage START END" in Unix nanoseconds, "stop-writers" and "finish".
 package main
 
 import (
@@ -241,14 +241,11 @@ func main() {
 		startKafkaClients()
 	}
 	fmt.Printf("STARTED %d\n", startTime.UnixNano())
-	var outageStart time.Duration
 	for input := bufio.NewScanner(os.Stdin); input.Scan() && input.Text() != "finish"; {
-		switch input.Text() {
-		case "outage-begin":
-			outageStart = getElapsed()
-		case "outage-end":
-			outages = append(outages, [2]time.Duration{outageStart, getElapsed()})
-		case "stop-writers":
+		var start, end int64
+		if _, err := fmt.Sscanf(input.Text(), "outage %d %d", &start, &end); err == nil {
+			outages = append(outages, [2]time.Duration{time.Unix(0, start).Sub(startTime), time.Unix(0, end).Sub(startTime)})
+		} else if input.Text() == "stop-writers" {
 			stopWriters()
 		}
 	}

@@ -118,7 +118,7 @@ type entry struct {
 	status                    string
 	hash                      uint64
 	partitionHash             uint32
-	timestamp                 int64
+	timestamp, seenTime       int64 // In Unix nanoseconds.
 	isSet, hasPartitionHash   bool
 }
 
@@ -153,7 +153,7 @@ func observeRecords(source string, records []client.Record, hasPartition bool) {
 					seen.status = string(header.Value)
 				}
 			}
-			seen.id = string([]byte(seen.id))
+			seen.id, seen.seenTime = string([]byte(seen.id)), time.Now().UnixNano()
 			*first = seen
 		} else if first.id != seen.id || first.topic != seen.topic || first.hash != seen.hash || first.timestamp != seen.timestamp || first.writer != seen.writer {
 			reportViolation("readers differ", "offset %d: %+v, then %+v", record.Offset, *first, seen)
