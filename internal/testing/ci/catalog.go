@@ -25,6 +25,11 @@ const (
 	seedsPerJob  = 400
 	seedJobCount = 16
 
+	// inMemory puts a job's data on a tmpfs. Each voter zeroes a segment at its start, so the jobs would stall each other's fsync on a disk.
+	inMemory = "export TMPDIR=/dev/shm && "
+	// diskScenarioName and the job "test" are the checks that use the machine's disk.
+	diskScenarioName = "random-on-disk"
+
 	scenarioFlags = "--rate 1000 --history-size 20MB --duration 40s"
 	// measuringJobCPUs is for jobs that count elections or measure rates. A leader that waits for a CPU is slow, and is rightly replaced.
 	measuringJobCPUs = 2.5
@@ -85,7 +90,7 @@ func (c *catalog) addGoTests() {
 	const testedPackages = `go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{slice .Dir (len .Module.Dir)}}{{end}}' ./... | cut -c 2-`
 	for _, directory := range c.listLines(testedPackages) {
 		job := Job{Name: "race/" + strings.TrimPrefix(directory, "internal/"), Class: ClassRealTime, Build: raceBuildCommand, MemoryGiB: 2,
-			Command: "go test -race -count 1 -timeout 30m ./" + directory}
+			Command: inMemory + "go test -race -count 1 -timeout 30m ./" + directory}
 		switch directory {
 		case e2ePackage:
 			continue
@@ -97,10 +102,10 @@ func (c *catalog) addGoTests() {
 	}
 	for _, name := range c.listE2ETests() {
 		c.addJob(Job{Name: "race/e2e/" + name, Class: ClassRealTime, Build: raceBuildCommand, MemoryGiB: 3,
-			Command: fmt.Sprintf("cd %s && ../../../bin/e2e-race.test -test.timeout 30m -test.parallel 2 -test.run '^%s$'", e2ePackage, name)})
+			Command: inMemory + fmt.Sprintf("cd %s && ../../../bin/e2e-race.test -test.timeout 30m -test.parallel 2 -test.run '^%s$'", e2ePackage, name)})
 	}
 	const integrationTests = `git grep -lz '^//go:build .*integration' -- '*_test.go' | xargs -0 sed -nE 's/^func (Test[^(]+).*/\1/p'`
-	c.addJob(Job{Name: "integration", Class: ClassExclusive, MemoryGiB: 8, Command: fmt.Sprintf(
+	c.addJob(Job{Name: "integration", Class: ClassExclusive, MemoryGiB: 12, Command: inMemory + fmt.Sprintf(
 		"scripts/with-seaweedfs go test -timeout 30m -tags integration -run '^(%s)$' ./...", strings.Join(c.listLines(integrationTests), "|"))})
 	for _, directory := range c.listLines(`git grep -l '^func Fuzz' -- '*_test.go' | xargs dirname | sort -u`) {
 		c.addJob(Job{Name: "fuzz/" + strings.TrimPrefix(directory, "internal/"), Build: fuzzBuildCommand, Command: "scripts/fuzz-all 20000x ./" + directory})
@@ -132,8 +137,11 @@ func (c *catalog) addCases() {
 // addScenarios checks the promises and the counts of elections, failed appends and false deaths, but no speed target.
 func (c *catalog) addScenarios() {
 	addScenario := func(jobName, footprint, arguments string) {
-		c.addRealTimeJob("scenario/"+jobName, footprint, fmt.Sprintf(
-			"timeout 15m bin/quorlog-chaos run %s --seed %d --output-dir chaos-results/%s %s", scenarioFlags, c.seed, jobName, arguments))
+		command := fmt.Sprintf("timeout 15m bin/quorlog-chaos run %s --seed %d --output-dir chaos-results/%s %s", scenarioFlags, c.seed, jobName, arguments)
+		if jobName != diskScenarioName {
+			command = inMemory + command
+		}
+		c.addRealTimeJob("scenario/"+jobName, footprint, command)
 	}
 	for _, footprint := range []string{"small", "large", "exclusive"} {
 		for _, name := range c.listLines("bin/quorlog-chaos list --footprint " + footprint + " | cut -d ' ' -f 1") {

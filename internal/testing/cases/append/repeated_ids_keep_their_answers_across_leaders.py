@@ -63,7 +63,7 @@ def check_answers_are_stable():
     acknowledged |= cluster.gateways[0].append_events("replaced", ID_COUNT, b"stored")
     stop_dropping_packets()
     wait_until(lambda: first.get_status().get("end_offset") == 2 * ID_COUNT, f"{first.name} to catch up")
-    run_cli(cluster, "transfer-leader", "--to", first.name)
+    cluster.transfer_leadership(first)
     acknowledged |= first.append_events("returned", ID_COUNT, b"stored")
     append_filler(cluster, CACHE_FILLER_COUNT)
     expect_answers(cluster, acknowledged, "beyond the sequencer's cache")

@@ -27,8 +27,8 @@ def start_store():
     start_process("weed.log", "weed", "-logtostderr", "server", "-dir", "store", "-ip", "127.0.0.1", "-ip.bind", "127.0.0.1", "-master.telemetry=false",
                   "-master.peers", "none", "-s3", "-s3.port", "7300", "-s3.port.iceberg", "0", "-s3.localSocket", os.path.abspath("s3.sock"),
                   "-filer.localSocket", os.path.abspath("filer.sock"), "-master.volumeSizeLimitMB", "1024", "-volume.max", "32", "-volume.minFreeSpace", "100MiB")
-    wait_until(lambda: put_path("quorlog"), "the bucket", 60)
-    wait_until(lambda: put_path("quorlog/ready", "--data", "ready"), "the first write to the store", 60)
+    wait_until(lambda: put_path("quorlog"), "the bucket")
+    wait_until(lambda: put_path("quorlog/ready", "--data", "ready"), "the first write to the store")
 
 
 def flip_bit_in_store(pattern):

@@ -27,7 +27,7 @@ def check_voter_recovers():
     damaged = next(voter for voter in reversed(cluster.voters) if voter is not leader)
     leader.append_events("small", 5000)  # Over 4,096 batches, from which a voter copies the leader's replicated state.
     append_random_events(leader, "before", 160, 250 << 10)
-    wait_until(lambda: all(get_local_start_offset(voter) > 5150 for voter in cluster.voters), "the voters to remove events", 90)
+    wait_until(lambda: all(get_local_start_offset(voter) > 5150 for voter in cluster.voters), "the voters to remove events")
     list_objects()[-20].unlink()
     stop_members([damaged])
     for name in () if IS_CONTROL else ("state-1", "state-2"):

@@ -18,10 +18,10 @@ def check_state_returns():
     first_path = min(glob.glob("archive/*/objects/*/*"))
     run_cli(cluster, "config", "set", "trim-grace-period", "1s")
     trim_log(cluster, 28)
-    wait_until(lambda: not os.path.exists(first_path), "the deletion of the first object", 60)
+    wait_until(lambda: not os.path.exists(first_path), "the deletion of the first object")
     run_cli(cluster, "cursors", "set", "billing", 29)
     acknowledged |= append_large_events(server, "later", 30) | server.append_events("kept", 1)
-    wait_until(lambda: all(voter.get_status()["archive"]["local_start_offset"] > 30 for voter in cluster.voters), "the voters to remove the checkpoint's batch", 60)
+    wait_until(lambda: all(voter.get_status()["archive"]["local_start_offset"] > 30 for voter in cluster.voters), "the voters to remove the checkpoint's batch")
 
     stop_members(cluster.voters, signal.SIGTERM)
     for voter in cluster.voters[IS_CONTROL:]:

@@ -8,8 +8,6 @@ ARCHIVE_FAULT=outage unmounts the archive instead. ARCHIVE_FAULT=none keeps an i
 SECURE=1 uses credentials. Control: no bit flips."""
 import contextlib
 import os
-import signal
-import ssl
 import time
 from pathlib import Path
 

@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, run_case, run_command, run_required, start_process, wait_until
+from harness import IS_CONTROL, QUORLOG, Cluster, expect, run_case, run_required, start_process, wait_until
 
 CURSOR_NAME = "refunds-3f2b8c1e-5a4d-4e6f-9b7a-0c1d2e3f4a5b"
 

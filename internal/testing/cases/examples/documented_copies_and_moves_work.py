@@ -75,7 +75,9 @@ def check_moves(production):
             shutil.copytree(previous.data_directory, voter.data_directory)
         start_members(new_voters := site.voters)
         run_block(command)
-        events = run_client(new_voters[0].address, "read").stdout.split()
+        result = run_client(new_voters[0].address, "read")
+        expect(result.returncode == 0, f"`read` on the fork exited with {result.returncode}: {result.stderr}")
+        events = result.stdout.split()
         expect(events == ["first", *(f"event-{index}" for index in range(len(results)))], f"the fork has {len(events)} events, expected {len(results) + 1}")
         stop_members(new_voters, signal.SIGTERM)
 

@@ -69,4 +69,4 @@ def check_failing_system_calls():
     return f"{fault_count} faults, {exit_count} exits, {event_count} events"
 
 
-run_case(check_failing_system_calls, timeout_seconds=200)
+run_case(check_failing_system_calls)

@@ -7,7 +7,6 @@ import contextlib
 import http.client
 import json
 import os
-import re
 import shutil
 import signal
 import time
@@ -16,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import harness
-from harness import expect, run_case, start_process
+from harness import run_case, start_process
 from random_faults import Run, rng
 
 # Without this limit, glibc opens a file in /sys to count the CPUs when a new thread needs its ninth arena. A hung disk does not

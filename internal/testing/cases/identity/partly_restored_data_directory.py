@@ -68,4 +68,4 @@ def check_mixed_directories():
     return f"{round_count} rounds, {len(acknowledged)} events"
 
 
-run_case(check_mixed_directories, timeout_seconds=150)
+run_case(check_mixed_directories)

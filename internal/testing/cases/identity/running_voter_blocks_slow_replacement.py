@@ -9,7 +9,7 @@ def check_replacement_gets_slot():
     cluster = Cluster(voter_flags=[*create_archive_flags(), "--local-window", "1MiB"]).start_until_ready()
     old_voter, peer = cluster.voters[:2]
     start_process("bench.log", QUORLOG, "bench", "--servers", peer.address, "--rate", 300, "--event-size", "16KiB", "--duration", "120s", "--readers", 0)
-    wait_until(lambda: peer.get_status()["archive"]["local_start_offset"] > 0, "the removal of the first segment", 60)
+    wait_until(lambda: peer.get_status()["archive"]["local_start_offset"] > 0, "the removal of the first segment")
     replacement = cluster.create_replacement(old_voter)
     start_with_delay(replacement, [], "fdatasync,fsync", f"delay_exit={1 if IS_CONTROL else 20000}")
     error = cluster.run_assignment(old_voter, replacement)

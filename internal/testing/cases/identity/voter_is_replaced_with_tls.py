@@ -5,7 +5,7 @@ import contextlib
 import json
 from pathlib import Path
 
-from harness import QUORLOG, Cluster, expect, poll_until, run_case, run_command, run_required, stop_members
+from harness import QUORLOG, Cluster, expect, poll_until, run_case, run_command, run_required, stop_members, wait_until
 from lib_known import SecureCluster
 
 
@@ -31,7 +31,7 @@ def check_replacement():
 
     output = secure.run_admin(*arguments)
     stop_members([old_voter])
-    secure.run_admin("transfer-leader", "--to", new_voter.name)
+    wait_until(lambda: run_command(QUORLOG, "transfer-leader", "--to", new_voter.name, *secure.admin_flags).returncode == 0, "the new voter to lead")
     secure.run_admin("append", "after")
     events = run_required(QUORLOG, "read", "--servers", new_voter.address, "--credentials", "credentials/admin")
     expect(events == "before\nafter\n", f"the new voter serves {events!r}")

@@ -31,7 +31,7 @@ def check_voter_rejoins():
     os.rename("archive", "archive.unmounted")
     name_server.is_failing = not IS_CONTROL
     stop_dropping_packets()
-    wait_until(lambda: "copying a checkpoint" in voter.log_path.read_text(), "the voter to copy a checkpoint", 30)
+    wait_until(lambda: "copying a checkpoint" in voter.log_path.read_text(), "the voter to copy a checkpoint")
     time.sleep(3)
     is_ready = poll_until(lambda: voter.is_ready() and voter.get_status().get("end_offset") == EVENT_COUNT, 30)
     status = voter.get_status()

@@ -24,7 +24,7 @@ def check_voter_keeps_running():
     drop_packets(f"ip saddr {lagging.ip}", f"ip daddr {lagging.ip}")
     lines = "".join(os.urandom(50_000).hex() + "\n" for _ in range(900))
     run_required(QUORLOG, "append", "--servers", leader.address, "--credentials", ADMIN_DIRECTORY, input=lines)
-    wait_until(lambda: all(voter.get_status()["archive"]["local_start_offset"] > 800 for voter in others), "the removal of 800 events", 60)
+    wait_until(lambda: all(voter.get_status()["archive"]["local_start_offset"] > 800 for voter in others), "the removal of 800 events")
     stop_dropping_packets()
     is_current = poll_until(lambda: lagging.process.poll() is not None or lagging.get_status().get("end_offset") == 900, 40)
     expect(is_current and lagging.process.poll() is None, f"{lagging.name} did not catch up: {lagging.get_exit_message()}")

@@ -1,9 +1,11 @@
 #!/usr/bin/env -S python3 -B
 """Steps: each voter has a disk of 900 MiB and a window of 128 MiB. The S3 archive has 1.2 GB, and its reads take 200 ms. One voter
-restarts with one changed bit in its request ID index, while the log grows by 28 MB/s. The load ends after 50 s.
+restarts with one changed bit in its request ID index, while the log grows by 28 MB/s. The load ends after 50 s and at least 1 GB.
 Expected: the voter rebuilds its index, and has the whole log and free space within 70 s after the end of the load.
 The control restarts the voter with an intact index."""
-from harness import IS_CONTROL, NO_CHECKPOINT_FLAGS, Cluster, expect, poll_until, require, run_case, stop_members, stop_processes
+import time
+
+from harness import IS_CONTROL, NO_CHECKPOINT_FLAGS, Cluster, expect, poll_until, run_case, stop_members, stop_processes, wait_until
 from lib_stress import Load, damage_index, fill_log, mount_memory_disk, start_s3_server
 
 
@@ -20,8 +22,10 @@ def check_voter_recovers():
     if not IS_CONTROL:
         damage_index(voter)
     voter.start_process()
+    start_offset = leader.get_status()["end_offset"]
     load = Load([gateway], 1, "", "-clients", 4, "-callers", 70, "-interval", "40ms", "-size", 4000)
-    require(load.measure(50)["acknowledged"] > 5000, "the cluster does not carry the load")
+    time.sleep(50)
+    wait_until(lambda: leader.get_status().get("end_offset", 0) > start_offset + 250_000, "1 GB of load")
     stop_processes(load.processes)
     end_offset = leader.get_status()["end_offset"]
 

@@ -5,7 +5,7 @@ Expected: appends continue, at the latest after a transfer of leadership, so one
 Control: the index is not damaged."""
 import os
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, run_case, run_required, wait_until
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, run_case, wait_until
 from lib_design import append_random_events, get_local_start_offset
 
 
@@ -14,8 +14,8 @@ def check_appends_continue():
     gateway = cluster.add_member("gateway")
     cluster.start_until_ready()
     append_random_events(gateway, "large", 16, 250 << 10)
-    wait_until(lambda: all(get_local_start_offset(voter) > 4 for voter in cluster.voters), "the voters to remove events", 90)
-    run_required(QUORLOG, "transfer-leader", "--servers", cluster.servers)  # The first leader still has every request ID in memory.
+    wait_until(lambda: all(get_local_start_offset(voter) > 4 for voter in cluster.voters), "the voters to remove events")
+    cluster.transfer_leadership()  # The first leader still has every request ID in memory.
     os.rename("archive", "archive-unmounted")
     leader = cluster.find_leader()
     for path in [] if IS_CONTROL else leader.data_directory.glob("index/*.run"):

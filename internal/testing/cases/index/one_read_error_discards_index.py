@@ -28,7 +28,7 @@ def check_index_survives():
     cluster.start_until_ready()
     gateway.append_events("small", 5000)  # A voter whose index lacks fewer than 4,097 batches counts as current.
     append_random_events(gateway, "large", 12, 250 << 10)
-    wait_until(lambda: all(get_local_start_offset(voter) > 5000 for voter in cluster.voters), "the voters to remove events", 90)
+    wait_until(lambda: all(get_local_start_offset(voter) > 5000 for voter in cluster.voters), "the voters to remove events")
     os.rename("archive", "archive-unmounted")
     leader = cluster.find_leader()
     fail_one_index_read(leader, gateway, "small-7")

@@ -32,12 +32,12 @@ def check_tails_continue():
     drop_packets(*(f"ip {address} {partitioned.ip} th {port} {NATIVE_PORT}" for address in ("saddr", "daddr") for port in ("sport", "dport")))
     acknowledged |= append_all(gateway, 8000, EVENT_BYTES, get_fields, batch_size=40)
     run_cli(cluster, "cursors", "set", "billing", 77)
-    wait_until(lambda: get_local_start_offset(leader) > 7800, "the leader to remove old events", 40)
+    wait_until(lambda: get_local_start_offset(leader) > 7800, "the leader to remove old events")
     time.sleep(2)
     os.rename("archive", "archive.unmounted")
     signal_members([paused, follower], signal.SIGCONT)
     stop_dropping_packets()
-    wait_until(lambda: all("copying a checkpoint" in voter.log_path.read_text() for voter in (paused, partitioned)), "both checkpoints", 40)
+    wait_until(lambda: all("copying a checkpoint" in voter.log_path.read_text() for voter in (paused, partitioned)), "both checkpoints")
     time.sleep(2)
     os.rename("archive.unmounted", "archive")
     for (name, key), tail in tails.items():
@@ -50,4 +50,4 @@ def check_tails_continue():
     return f"{len(tails)} tails are complete after {len(acknowledged)} events"
 
 
-run_case(check_tails_continue, timeout_seconds=180)
+run_case(check_tails_continue)

@@ -6,7 +6,7 @@ Expected: a majority with intact logs elects a leader, and appends resume within
 size of the archive. The control leaves the index intact."""
 import time
 
-from harness import IS_CONTROL, NO_CHECKPOINT_FLAGS, Cluster, drop_packets, expect, list_states, list_warnings, require, run_case, stop_members, wait_until
+from harness import IS_CONTROL, NO_CHECKPOINT_FLAGS, Cluster, drop_packets, expect, list_states, list_warnings, run_case, stop_members, wait_until
 from lib_stress import Load, damage_index, fill_log, get_setting, mount_memory_disk, start_s3_server
 
 
@@ -25,7 +25,7 @@ def check_appends_resume():
     rebuilding.start_process()
     wait_until(lambda: rebuilding.get_status().get("state") == "replica", f"{rebuilding.name} to replicate")
     stop_members([absent])
-    require(load.measure(3)["acknowledged"] > 200, "the cluster does not carry the load before the fault")
+    wait_until(lambda: load.measure(3)["acknowledged"] > 200, "the cluster to carry the load before the fault")
     drop_packets(*(f"ip saddr {leader.ip} ip daddr {voter.ip}" for voter in healthy))
     time.sleep(0.15)
     stop_members([leader])

@@ -26,10 +26,10 @@ def check():
         stop_members([voter], signal.SIGTERM)
         shutil.rmtree(voter.data_directory)
         voter.start_process()
-        wait_until(lambda: voter.is_ready() and (status := voter.get_status())["end_offset"] >= COUNT and not status.get("warnings"), voter.name, 120)
+        wait_until(lambda: voter.is_ready() and (status := voter.get_status())["end_offset"] >= COUNT and not status.get("warnings"), voter.name)
         print(f"{voter.name} is ready without a warning; its index has {measure_index_bytes(voter) * 100 // int(20.5 * COUNT)}% of the IDs", flush=True)
         if IS_CONTROL:
-            wait_until(lambda: measure_index_bytes(voter) >= 20 * COUNT, "the index", 120)
+            wait_until(lambda: measure_index_bytes(voter) >= 20 * COUNT, "the index")
             time.sleep(3)
     start_time = time.time()
     stop_members([leader], signal.SIGTERM)
@@ -42,4 +42,4 @@ def check():
     return summary
 
 
-run_case(check, go_programs=["tiny_appends"], timeout_seconds=500)
+run_case(check, go_programs=["tiny_appends"])

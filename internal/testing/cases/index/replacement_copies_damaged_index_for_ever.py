@@ -68,4 +68,4 @@ def check_voter_recovers():
     return f"{replaced.name} was ready after {time.monotonic() - start_time:.0f} s and {len(failures)} failed copies"
 
 
-run_case(check_voter_recovers, timeout_seconds=480)
+run_case(check_voter_recovers)

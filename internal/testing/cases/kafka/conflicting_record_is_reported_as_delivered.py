@@ -58,7 +58,7 @@ def check_conflict_is_reported():
     time.sleep(0.2)
     signal_members(paused, signal.SIGCONT)
 
-    wait_until(lambda: len(get_reports()) == 4, "four delivery reports", 60)
+    wait_until(lambda: len(get_reports()) == 4, "four delivery reports")
     stored = read_topic(cluster, "payments")
     require("900-EUR" not in stored, "the conflicting record is stored")
     expect(get_reports()["900-EUR"] != "delivered", f"the producer reported {get_reports()}, and the log has {stored}")

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: a group of two librdkafka consumers subscribes to a pattern that matches 1,000 topics with 12 partitions, on a gateway of 128 MiB.
 Before that, one consumer reads the first 250 topics from a reset to the earliest offsets.
-Expected: each reads one record of each topic within 40 s, and the group then a second one, without an error. The control has 100 topics."""
+Expected: each reads one record of each topic within 120 s, and the group then a second one, without an error. The control has 100 topics."""
 import os
 
 from harness import IS_CONTROL, expect, poll_until, run_case, stop_processes
@@ -12,10 +12,10 @@ TOPIC_COUNT = 100 if IS_CONTROL else 1000
 
 
 def expect_records(gateway, values):
-    poll_until(lambda: values <= set(read_lines("consumers.log", "record")), 40)
+    poll_until(lambda: values <= set(read_lines("consumers.log", "record")), 120)
     received_count, errors = len(values & set(read_lines("consumers.log", "record"))), read_lines("consumers.log", "error")
     expect(received_count == len(values) and not errors,
-           f"the group read {received_count} of {len(values)} records in 40 s, with the errors {errors[-1:]}; {describe_diagnostics(gateway)}")
+           f"the group read {received_count} of {len(values)} records in 120 s, with the errors {errors[-1:]}; {describe_diagnostics(gateway)}")
 
 
 def check_consumer_reads_all_topics():

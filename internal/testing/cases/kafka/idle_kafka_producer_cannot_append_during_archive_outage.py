@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 
-from harness import IS_CONTROL, QUORLOG, expect, require, run_case, run_required, start_process
+from harness import IS_CONTROL, expect, require, run_case, start_process
 from lib_operator import append_until_removed, start_cluster_with_gateways
 
 PRODUCER = """
@@ -33,7 +33,7 @@ def check_idle_producer_appends():
                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     require(send_record(producer, "friday").startswith("stored"), "the first record failed; KAFKA_PYTHON must have kafka-python")
     append_until_removed(cluster, gateways[0])
-    run_required(QUORLOG, "transfer-leader", "--servers", cluster.servers)
+    cluster.transfer_leadership()
     if not IS_CONTROL:
         os.rename("archive", "archive-unmounted")
     require(gateways[0].try_append(5), "an HTTP append failed")

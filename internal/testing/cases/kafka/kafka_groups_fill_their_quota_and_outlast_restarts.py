@@ -8,7 +8,7 @@ import struct
 
 from harness import are_ready, expect, poll_until, require, run_case, start_members, stop_members, wait_until
 from lib_guards import KafkaConnection, encode_kafka_array, encode_kafka_string
-from lib_kafka import create_cluster, run_cli
+from lib_kafka import create_cluster
 
 JOIN_GROUP_KEY, SYNC_GROUP_KEY, DESCRIBE_GROUPS_KEY, GROUP_MAX_SIZE_REACHED = 11, 14, 15, 81
 SUBSCRIPTION_BYTES, SESSION_TIMEOUT_MS, BATCH_COUNT = 2_090_000, 600_000, 4200
@@ -42,7 +42,7 @@ def check_groups_remain():
     start_members(cluster.members)
     wait_until(lambda: are_ready(cluster.members), "all members to be ready")
     if cluster.find_leader() is not copier:
-        run_cli(cluster, "transfer-leader", "--to", copier.name)
+        cluster.transfer_leadership(copier)
     require(cluster.find_leader() is copier, f"{copier.name} is not the leader")
     connection = KafkaConnection(gateway)
     for name, subscription in subscriptions.items():

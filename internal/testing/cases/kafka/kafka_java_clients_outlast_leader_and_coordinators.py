@@ -69,9 +69,10 @@ def check_java_clients():
     cluster = create_cluster(gateway_count=3, follower_count=1).start_until_ready()
     create_topic(cluster, "scans", 12)
     start_clients(cluster.gateways, CONSUMERS)
-    wait_until(lambda: all(get_assigned_count(name) == 6 for name in CONSUMERS), "6 partitions for each consumer", 60)
+    wait_until(lambda: all(get_assigned_count(name) == 6 for name in CONSUMERS), "6 partitions for each consumer")
     revocation_count = len(read_reports("revoked"))
     start_clients(cluster.gateways, PRODUCERS)
+    wait_until(lambda: all(read_reports("acknowledged", name) for name in PRODUCERS), "the producers to start")
     expect_all_to_continue("at the start")
     if not IS_CONTROL:
         inject_faults(cluster)

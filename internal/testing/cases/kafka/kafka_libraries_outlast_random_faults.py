@@ -158,7 +158,7 @@ def inject_faults(cluster, consumer_processes):
     for member in generator.sample(cluster.members, len(cluster.members)) if IS_UPGRADE else ():
         member.executable = QUORLOG
         restart_members([member], signal.SIGTERM)
-        wait_until(member.is_ready, f"{member.name} to be ready", 60)
+        wait_until(member.is_ready, f"{member.name} to be ready")
         time.sleep(2)
     deadline = time.monotonic() + FAULT_SECONDS
     while time.monotonic() < deadline:
@@ -224,7 +224,7 @@ def check_libraries():
     Path("stop").touch()
     expect(poll_until(lambda: all(read_reports()[name][-1][0] == "finished" for name in PRODUCERS), 90, 1), "the producers did not finish within 90 s")
     bursts.join()
-    wait_until(lambda: all(member.is_ready() for member in cluster.members), "all members to be ready", 60)
+    wait_until(lambda: all(member.is_ready() for member in cluster.members), "all members to be ready")
 
     stored = map(json.loads, run_cli(cluster, "read", "--topic", "scans", "--format", "jsonl", "--encoding", "text").splitlines())
     values_by_offset = {event["offset"]: event["data_text"] for event in stored}

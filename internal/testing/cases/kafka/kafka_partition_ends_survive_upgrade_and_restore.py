@@ -38,7 +38,7 @@ def upgrade_members(cluster):
         wait_until(lambda: are_ready(cluster.members), f"the upgrade of {member.name}")
         record_end, previous, latest = produce_record(cluster, 1), latest, wait_for_latest_offsets(gateway)
         expect(latest == [previous[0], record_end, previous[2]], f"after the upgrade of {member.name}, {previous} became {latest}; a record ends at {record_end}")
-    wait_until(lambda: all(member.get_status().get("feature_level", 0) >= 4 for member in cluster.members), "feature level 4", 60)
+    wait_until(lambda: all(member.get_status().get("feature_level", 0) >= 4 for member in cluster.members), "feature level 4")
     return latest
 
 

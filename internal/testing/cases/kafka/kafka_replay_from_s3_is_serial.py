@@ -22,7 +22,7 @@ def check_kafka_replay_reads_ahead():
         scans.writelines(event + "\n" for event in events)
     run_required(QUORLOG, "append", "--servers", cluster.servers, "--file", "scans.txt")
     wait_until(lambda: all(voter.get_status()["archive"]["local_start_offset"] > REPLAY_EVENT_COUNT for voter in cluster.voters),
-               "the voters to remove the first events", 90)
+               "the voters to remove the first events")
     # The voters' own checks read later objects.
     replayed_keys, lock, counts = bucket.list_log_objects()[:5], threading.Lock(), [0]
 

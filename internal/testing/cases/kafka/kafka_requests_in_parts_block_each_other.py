@@ -28,7 +28,7 @@ def check_uploads_progress():
 
     threading.Thread(target=append_over_http, daemon=True).start()
     start_process("producers.log", "bin/bulk_producers", "-broker", gateway.kafka_address, "-producers", PRODUCER_COUNT, "-records", RECORD_COUNT, "-partitions", PARTITION_COUNT)
-    wait_until(lambda: read_lines("producers.log", "state"), "the buffering of the records", 60)
+    wait_until(lambda: read_lines("producers.log", "state"), "the buffering of the records")
     start_time = progress_time = time.monotonic()
     stored_count, longest_stall, results = 0, 0, []
     while len(results) < PRODUCER_COUNT and longest_stall < 12 and time.monotonic() - start_time < 25:

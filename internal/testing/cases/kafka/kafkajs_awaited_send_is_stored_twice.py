@@ -33,7 +33,7 @@ main()
 def send_records(name, *arguments):
     """Return the errors of the 60 sends."""
     start_node_script(name, PRODUCER, *arguments)
-    wait_until(lambda: read_lines(f"{name}.log", "done"), "60 sends", 60)
+    wait_until(lambda: read_lines(f"{name}.log", "done"), "60 sends")
     return read_lines(f"{name}.log", "failed")
 
 

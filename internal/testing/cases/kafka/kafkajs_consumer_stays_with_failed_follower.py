@@ -49,4 +49,4 @@ def check_consumer_continues():
     return f"the consumer continued after {time.monotonic() - start_time:.0f} s"
 
 
-run_case(check_consumer_continues, timeout_seconds=500)
+run_case(check_consumer_continues)

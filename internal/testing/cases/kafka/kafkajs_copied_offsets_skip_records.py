@@ -41,7 +41,7 @@ def check_group_reads_all_records():
     cluster = create_cluster(gateway_count=2, follower_count=1).start_until_ready()
     create_topic(cluster, "payments", 2)
     start_node_script("client", CLIENT, cluster.gateways[0].kafka_address, "committed" if IS_CONTROL else "all")
-    result = wait_until(lambda: read_lines("client.log", "done"), "the client to finish", 50)
+    result = wait_until(lambda: read_lines("client.log", "done"), "the client to finish")
     require(result == ["success"] and len(read_lines("client.log", "billing:")) == 10, f"the client ended with {result}")
     record_count = len([value for value in read_lines("client.log", "billing-2:") if value.startswith("payment-1-")])
     expect(record_count == 10, f"after setOffsets of {read_lines('client.log', 'offsets')}, the group read {record_count} of the 10 records of partition 1")

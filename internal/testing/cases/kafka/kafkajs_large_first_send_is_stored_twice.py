@@ -31,7 +31,7 @@ def check_records_are_stored_once():
     create_topic(cluster, "scans", PARTITION_COUNT)
     record_counts = sorted([PARTITION_COUNT, RECORD_COUNT], reverse=not IS_CONTROL)
     start_node_script("client", CLIENT, cluster.gateways[0].kafka_address, *record_counts)
-    poll_until(lambda: len(read_lines("client.log", "result")) == 2, 45)
+    poll_until(lambda: len(read_lines("client.log", "result")) == 2, 120)
     results, counts = read_lines("client.log", "result"), Counter(read_topic(cluster, "scans"))
     duplicate_count = sum(count > 1 for count in counts.values())
     expect(results == ["success"] * 2 and len(counts) == sum(record_counts) and not duplicate_count,

@@ -22,7 +22,7 @@ def check_no_record_is_repeated():
     create_topic(cluster.start_until_ready(), "scans", 1)
     proxy.responses_to_drop = 1
     start_node_script("producer", PRODUCER, proxy.kafka_address, 1000 if IS_CONTROL else 2000)
-    wait_until(lambda: read_lines("producer.log", "done"), "both sends", 60)
+    wait_until(lambda: read_lines("producer.log", "done"), "both sends")
     require(proxy.dropped_count == 1, "the proxy dropped no response")
     stored = read_topic(cluster, "scans")
     expect(len(stored) == len(set(stored)), f"{len(stored) - len(set(stored))} records are stored twice")

@@ -37,7 +37,7 @@ def check_acknowledged_records_are_stored():
     signal_members(cluster.voters[:3], signal.SIGCONT)
     wait_until(lambda: are_ready(cluster.members), "all members to be ready")
     expected_count = count_acknowledged() + 200
-    wait_until(lambda: count_acknowledged() >= expected_count, "200 more acknowledgements", 60)
+    wait_until(lambda: count_acknowledged() >= expected_count, "200 more acknowledgements")
     producer.kill()
 
     acknowledged, stored = read_lines("producer.log", "acknowledged"), set(read_topic(cluster, "payments"))

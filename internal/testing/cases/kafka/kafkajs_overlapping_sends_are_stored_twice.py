@@ -34,7 +34,7 @@ def check_records_are_stored_once():
     create_topic(cluster, "payments", 1)
     proxy.responses_to_drop = 1
     start_node_script("producer", PRODUCER, proxy.kafka_address, "awaited" if IS_CONTROL else "overlapping")
-    wait_until(lambda: read_lines("producer.log", "done"), "both sends", 60)
+    wait_until(lambda: read_lines("producer.log", "done"), "both sends")
     require(proxy.dropped_count == 1, "the proxy dropped no response")
     stored = read_topic(cluster, "payments")
     expect(max(Counter(stored).values()) == 1 and set(read_lines("producer.log", "acknowledged")) <= set(stored), f"the log has {stored}")

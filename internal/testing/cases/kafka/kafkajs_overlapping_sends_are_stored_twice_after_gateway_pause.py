@@ -56,7 +56,7 @@ def check_records_are_stored_once():
     wait_until(lambda: read_lines("producer.log", "sent"), "the second send")
     wait_until(lambda: find_partition_leader(healthy, client_id) == healthy.kafka_address, "the other gateway to lead")
     producer.stdin.write(b"\n")
-    wait_until(lambda: read_lines("producer.log", "done"), "both sends", 80)
+    wait_until(lambda: read_lines("producer.log", "done"), "both sends")
     signal_members([paused], signal.SIGCONT)
     time.sleep(6)
     stored = read_topic(cluster, "payments")

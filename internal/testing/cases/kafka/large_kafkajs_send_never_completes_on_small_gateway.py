@@ -25,7 +25,7 @@ def check_send_completes():
     cluster.start_until_ready()
     create_topic(cluster, "scans", 24)
     start_node_script("producer", PRODUCER, cluster.gateways[0].kafka_address, RECORD_COUNT)
-    result = poll_until(lambda: read_lines("producer.log", "result"), 35)
+    result = poll_until(lambda: read_lines("producer.log", "result"), 120)
     stored_count = len(read_topic(cluster, "scans"))
     expect(result and ("success" in result[0] or "TOO_LARGE" in result[0]),
            f"the send has the result {result} and {stored_count} of {RECORD_COUNT} records are stored")

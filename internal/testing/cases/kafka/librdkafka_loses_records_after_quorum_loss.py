@@ -69,7 +69,7 @@ def start_secure_cluster(link_ip):
 
 def wait_for_deliveries(record_count):
     expected_count = len(read_lines("producer.log", "delivered")) + record_count
-    wait_until(lambda: len(read_lines("producer.log", "delivered")) >= expected_count, f"{record_count} more delivery reports", 60)
+    wait_until(lambda: len(read_lines("producer.log", "delivered")) >= expected_count, f"{record_count} more delivery reports")
 
 
 def check_delivered_records_are_stored():

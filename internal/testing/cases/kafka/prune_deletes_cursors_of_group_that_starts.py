@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from harness import IS_CONTROL, QUORLOG, expect, require, run_case, run_required, start_process, stop_processes, wait_until
-from lib_kafka import create_cluster, create_topic, run_cli
+from lib_kafka import create_cluster, create_topic
 
 
 def check_prune():

@@ -45,7 +45,7 @@ def check_consumer_continues():
     def has_rejoined():
         append_lines(cluster, "payments", ["during"])
         return len(read_lines("consumer.log", "assigned")) > 1
-    wait_until(has_rejoined, "the consumer to join at another gateway", 40)
+    wait_until(has_rejoined, "the consumer to join at another gateway")
     time.sleep(2)
     pause_seconds = time.monotonic() - pause_start_time
     coordinator.start_process() if IS_CONTROL else signal_members([coordinator], signal.SIGCONT)

@@ -51,7 +51,7 @@ def reset_owned_group():
     for name in ("billing", "analytics"):
         Path(name).write_text(run_admin("token", "create", "--name", name, "--scope", "read"))
     start_node_script("client", CLIENT, gateway.kafka_address, "set" if IS_CONTROL else "reset")
-    wait_until(lambda: read_lines("client.log", "done"), "the client to finish", 90)
+    wait_until(lambda: read_lines("client.log", "done"), "the client to finish")
     results, cursors = read_lines("client.log", "result"), run_admin("cursors", "list")
     require(len(results) == 4 and results[0] == "success", f"the results are {results}")
     return results, cursors

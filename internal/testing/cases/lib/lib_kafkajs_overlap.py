@@ -27,7 +27,7 @@ def check_overlap_after_fault(inject_fault):
     wait_until(lambda: gateway.try_append(2), "an append after the fault")
     producer.stdin.write(b"\n")
     producer.stdin.flush()
-    wait_until(lambda: read_lines("producer.log", "done"), "both sends", 80)
+    wait_until(lambda: read_lines("producer.log", "done"), "both sends")
     stored = read_topic(cluster, "scans")
     require(len(stored) >= 1000, f"only {len(stored)} records are stored")
     expect(len(stored) == len(set(stored)), f"{len(stored) - len(set(stored))} records are stored twice")

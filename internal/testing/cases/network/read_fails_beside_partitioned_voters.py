@@ -34,4 +34,4 @@ def check_read():
     return summary
 
 
-run_case(check_read, timeout_seconds=120)
+run_case(check_read)

@@ -20,7 +20,7 @@ def check_gateways_have_shared_name():
     for member in cluster.members:
         member.flags += ["--credentials", f"quorlog-credentials/members/{member.name}"]
     start_members(cluster.members)
-    wait_until(lambda: all(request_readiness(gateway, "--insecure").returncode == 0 for gateway in gateways), "the gateways to be ready", 90)
+    wait_until(lambda: all(request_readiness(gateway, "--insecure").returncode == 0 for gateway in gateways), "the gateways to be ready")
     errors = {gateway.name: result.stderr.splitlines()[0] for gateway in gateways if (result := request_readiness(gateway)).returncode}
     expect(not errors, f"ready gateways fail their clients: {errors}; `credentials issue` printed: {output}")
     return "every gateway has the shared name"

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness import IS_CONTROL, Cluster, expect, require, run_case, run_required
 
-LIMIT_MIB = 128
+LIMIT_MIB, MIN_SCAN_COUNT = 128, 100_000
 
 
 def read_peak_mib(member):
@@ -21,10 +21,11 @@ def check_gateway_stays_within_limit():
     gateway, other_gateway = (cluster.add_member("gateway", f"gateway-{number}") for number in (1, 2))
     gateway.flags = ["--memory-limit", f"{LIMIT_MIB}MiB"]
     cluster.start_until_ready()
-    counts = run_required("bin/dependents", "-server", gateway.address, "-other-server", other_gateway.address, "-delay", "0s" if IS_CONTROL else "4s")
+    counts = run_required("bin/dependents", "-server", gateway.address, "-other-server", other_gateway.address, "-delay", "0s" if IS_CONTROL else "4s",
+                          "-min-scans", MIN_SCAN_COUNT)
     summary = f"the gateway's peak resident memory was {read_peak_mib(gateway)} MiB with a limit of {LIMIT_MIB} MiB; results: {counts}"
     expect(read_peak_mib(gateway) <= LIMIT_MIB, summary)
-    require(json.loads(counts)["scans"] > 100_000, f"the upload was too slow to reach the limit: {summary}")
+    require(json.loads(counts)["scans"] > MIN_SCAN_COUNT, f"the upload ended early: {summary}")
     return summary
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: 8,000 default Go clients with TLS append through 16 gateways that share one CPU. All gateways are killed and restarted.
 Expected: the earlier rate returns within 60 s. The environment can change each setting."""
-from harness import IS_CONTROL, Cluster, expect, list_states, require, run_case, start_members, stop_members
+from harness import IS_CONTROL, Cluster, expect, list_states, run_case, start_members, stop_members, wait_until
 from lib_stress import ADMIN_DIRECTORY, Load, get_setting, print_progress, secure_cluster, split_cpus
 
 CLIENT_COUNT, PROCESS_COUNT = get_setting("CLIENT_COUNT", 8000), 8
@@ -21,8 +21,11 @@ def check_clients_recover():
                 "-interval", f"{INTERVAL_SECONDS}s", "-ramp", f"{RAMP_SECONDS}s")
     for _ in range(RAMP_SECONDS // 5 + 1):
         load.measure(5, cluster.members, "ramp")
-    before = load.measure(5, cluster.members, "before")
-    require(before["acknowledged"] > 0.85 * CLIENT_COUNT / INTERVAL_SECONDS and not before["failed"], f"the cluster does not carry the load: {before}")
+
+    def measure_steady_rates():
+        rates = load.measure(5, cluster.members, "before")
+        return rates["acknowledged"] > 0.85 * CLIENT_COUNT / INTERVAL_SECONDS and not rates["failed"] and rates
+    before = wait_until(measure_steady_rates, "the cluster to carry the load")
     if not IS_CONTROL:
         stop_members(gateways)
         start_members(gateways)

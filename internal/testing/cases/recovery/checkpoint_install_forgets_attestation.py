@@ -16,7 +16,7 @@ def check_cluster_resumes():
     if not IS_CONTROL:
         stop_members([lagging])
     append_random_events(leader, "large", 200, 1000 << 10)
-    wait_until(lambda: all(get_local_start_offset(voter) > 180 for voter in (leader, second)), "the voters to remove events", 60)
+    wait_until(lambda: all(get_local_start_offset(voter) > 180 for voter in (leader, second)), "the voters to remove events")
     cut_power(cluster.voters)
     running = [leader, second, lagging]
     start_members(running)

@@ -6,8 +6,7 @@ for, and `quorlog recover --attest-not-restored` is accepted and resumes the clu
 With CONTROL=1 the disk of voter-1 is not filled."""
 import time
 
-from harness import (IS_CONTROL, QUORLOG, Cluster, expect, list_states, run_case, run_command, run_required, start_members,
-                     stop_members)
+from harness import IS_CONTROL, QUORLOG, Cluster, expect, list_states, run_case, run_command, start_members, stop_members
 from lib_voters import append_one_segment, fill_disk, measure_seconds, mount_disk, wait_for_disk_warning
 
 
@@ -16,7 +15,7 @@ def check_cluster_resumes():
     full, *rebooted, leader = cluster.voters
     mount_disk(full)
     cluster.start_until_ready()
-    run_required(QUORLOG, "transfer-leader", "--servers", cluster.servers, "--to", leader.name)
+    cluster.transfer_leadership(leader)
     if not IS_CONTROL:
         fill_disk(full)
         wait_for_disk_warning(full)

@@ -5,7 +5,7 @@ Expected: voter-2 recovers by itself from those three voters, and the cluster th
 With CONTROL=1 the disk of voter-1 is not filled."""
 import time
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, list_states, poll_until, require, run_case, run_required, stop_members
+from harness import IS_CONTROL, Cluster, expect, list_states, poll_until, require, run_case, stop_members
 from lib_voters import append_one_segment, delay_packets_to, fill_disk, measure_seconds, mount_disk, wait_for_disk_warning
 
 RECOVERY_TIMEOUT_SECONDS = 60
@@ -16,7 +16,7 @@ def check_rebooted_voter_recovers():
     full, rebooted, killed, distant, leader = cluster.voters
     mount_disk(full)
     cluster.start_until_ready()
-    run_required(QUORLOG, "transfer-leader", "--servers", cluster.servers, "--to", leader.name)
+    cluster.transfer_leadership(leader)
     if not IS_CONTROL:
         fill_disk(full)
         wait_for_disk_warning(full)

@@ -8,7 +8,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, Cluster, are_ready, expect, list_states, list_warnings, run_case, start_process, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, are_ready, expect, list_states, list_warnings, run_case, stop_members, wait_until
 
 
 def start_with_default_runtime_directory(cluster, voters):

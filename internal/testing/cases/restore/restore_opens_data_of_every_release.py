@@ -29,7 +29,7 @@ def check_release(release):
                                                                "--data-dir", follower.data_directory)
     leader = old.start_until_ready().find_leader()
     bench = start_process("bench.log", executable, "bench", "--servers", old.servers, "--rate", 1000, "--duration", "120s", "--readers", 0, "--producers", 10)
-    wait_until(lambda: leader.get_status().get("archive", {}).get("local_start_offset"), "the removal of a segment", 90)
+    wait_until(lambda: leader.get_status().get("archive", {}).get("local_start_offset"), "the removal of a segment")
     expected = read_log(executable, follower, follower.get_status()["end_offset"])
     wait_until(lambda: follower.get_status()["end_offset"] > len(expected) + 1000, "more events")
     stop_members(old.members)

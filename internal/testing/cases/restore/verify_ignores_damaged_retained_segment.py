@@ -20,7 +20,7 @@ def check_verify_reports_damage():
     wait_until(lambda: all(voter.get_status()["archive"]["local_start_offset"] > 55 for voter in others), "the removal of 55 events")
     os.rename("archive", "archive-unmounted")
     lagging.start_process()
-    wait_until(lagging.is_ready, f"{lagging.name} to install a checkpoint", 60)
+    wait_until(lagging.is_ready, f"{lagging.name} to install a checkpoint")
     stop_members([lagging], signal.SIGTERM)
     require(run_command(QUORLOG, "verify", lagging.data_directory).returncode == 0, "the directory is damaged before the flip")
     path = min(lagging.data_directory.glob("log/*.seg" if IS_CONTROL else "retained/*/log/*.seg"))

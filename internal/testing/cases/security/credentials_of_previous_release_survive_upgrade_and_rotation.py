@@ -58,7 +58,7 @@ def check_credentials_survive():
     revoke_successor("mixed")
     check_tokens("with both releases")
     upgrade_members(cluster, [*cluster.voters[1:], *cluster.gateways])
-    wait_until(lambda: all(member.get_status().get("feature_level", 0) >= 4 for member in cluster.members), "feature level 4", 60)
+    wait_until(lambda: all(member.get_status().get("feature_level", 0) >= 4 for member in cluster.members), "feature level 4")
     revoke_successor("depot-7")
     check_tokens("at feature level 4")
     return "the credentials and tokens work throughout"

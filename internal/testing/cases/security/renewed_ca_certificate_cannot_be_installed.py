@@ -24,7 +24,7 @@ def check_renewed_ca_is_installed():
 
     def read_status():
         return run_command(QUORLOG, "status", "--servers", cluster.servers, "--credentials", "quorlog-credentials/admin").stdout
-    wait_until(lambda: "replace it with `quorlog credentials rotate`" in read_status(), "the warning", 60)
+    wait_until(lambda: "replace it with `quorlog credentials rotate`" in read_status(), "the warning")
     result = run_command(QUORLOG, "credentials", "rotate", "prepare", *create_ca("renewed", "second" if IS_CONTROL else "first", 3000))
     commands = [["rotate", "activate"], ["rotate", "finish"], ["renew"]]
     if result.returncode:

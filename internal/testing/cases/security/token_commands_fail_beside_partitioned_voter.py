@@ -20,7 +20,7 @@ def check_revocation_beside_partitioned_voter():
     other_ips = "{ " + ", ".join(voter.ip for voter in cluster.voters if voter is not partitioned) + " }"
     drop_packets(f"ip saddr {partitioned.ip} ip daddr {other_ips}", f"ip saddr {other_ips} ip daddr {partitioned.ip}")
     wait_until(lambda: run_required(QUORLOG, "members", "--json", "--servers", partitioned.address, "--credentials", ADMIN_DIRECTORY)
-               .replace(" ", "").count('"state":"dead"') == 4, f"{partitioned.name} to list the other voters as dead", 90)
+               .replace(" ", "").count('"state":"dead"') == 4, f"{partitioned.name} to list the other voters as dead")
     run_required(QUORLOG, "cursors", "set", "billing", 0, *admin_flags)
 
     results = [run_command(QUORLOG, "token", "revoke", "leaked", "--timeout", "30s", *admin_flags) for _ in range(3)]

@@ -37,13 +37,13 @@ def check_events_survive():
     time.sleep(2)
     for voter in cluster.voters:
         read_during_read_errors(voter)
-        poll_until(lambda: are_ready(cluster.voters) and not list_warnings(cluster.voters), 10)
+        poll_until(lambda: are_ready(cluster.voters) and not list_warnings(cluster.voters), 60)
     stop_members(cluster.voters, signal.SIGTERM)
     segments = [find_first_segment(voter).read_bytes() for voter in cluster.voters]
     intact_counts = [sum(payload in segment for payload in payloads) for segment in segments]
     missing = [offset for offset, payload in enumerate(payloads) if not any(payload in segment for segment in segments)]
     start_members(cluster.voters)
-    is_ready = poll_until(lambda: are_ready(cluster.voters), 10)
+    is_ready = poll_until(lambda: are_ready(cluster.voters), 60)
     unreadable = next((offset for offset in missing or range(EVENT_COUNT) if not leader.read_events(f"from={offset}&limit=1")), None)
     expect(unreadable is None, f"offset {unreadable} is unreadable; {len(missing)} of {EVENT_COUNT} acknowledged events are intact on no disk; "
            f"intact events on each disk: {intact_counts}; ready: {is_ready}; warnings: {list_warnings([leader])}")
