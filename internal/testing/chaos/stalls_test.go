@@ -9,9 +9,9 @@ import (
 
 func TestOnlyAStallOfTheMachineJustifiesAnElection(t *testing.T) {
 	loadStart := time.Now()
-	createStall := func(cpu int, startMilliseconds, milliseconds time.Duration) stall.Stall {
-		start := loadStart.Add(startMilliseconds * time.Millisecond)
-		return stall.Stall{CPU: cpu, Start: start, End: start.Add(milliseconds * time.Millisecond)}
+	createStall := func(cpu int, startMilliseconds, milliseconds int) stall.Stall {
+		start := loadStart.Add(time.Duration(startMilliseconds) * time.Millisecond)
+		return stall.Stall{CPU: cpu, Start: start, End: start.Add(time.Duration(milliseconds) * time.Millisecond)}
 	}
 	leaders := []LeaderChange{{Term: 1}, {StartSeconds: 10, Term: 2}}
 	for name, test := range map[string]struct {
