@@ -22,7 +22,20 @@ func (c *Client) Append(ctx context.Context, requestID string, events ...Event) 
 // precedes this append in the log. Otherwise it fails with [ErrPredecessorMissing]. Any events under
 // that ID suffice, even another writer's. To depend on your own, check the result of that append first, or use a [Producer].
 func (c *Client) AppendAfterAny(ctx context.Context, requestID, after string, events ...Event) (Receipt, error) {
+	return c.appendEvents(ctx, requestID, after, &Conditions{}, events)
+}
+
+// AppendIf is [Client.Append] with conditions, which fail with [ErrFenced] or [ErrVersionConflict].
+// A repetition of a stored append gets its receipt whatever its conditions, and moves no cursor.
+func (c *Client) AppendIf(ctx context.Context, requestID string, conditions Conditions, events ...Event) (Receipt, error) {
+	return c.appendEvents(ctx, requestID, "", &conditions, events)
+}
+
+func (c *Client) appendEvents(ctx context.Context, requestID, after string, conditions *Conditions, events []Event) (Receipt, error) {
 	request, err := event.PrepareAppend(requestID, after, events)
+	if err == nil {
+		request.Conditions, err = conditions.Encode()
+	}
 	if err != nil {
 		return Receipt{}, newAppendError(requestID, false, err)
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 	"fmt"
+
+	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
 // errSessionReplaced ends the wait for a call, but not the call: its real result may follow.
@@ -66,7 +68,7 @@ func (c *appendCopies) getOutcome(requestID string, cause error) (Receipt, error
 	if c.isStored {
 		return c.receipt, nil
 	}
-	return Receipt{}, newAppendError(requestID, c.mayBeStored(), cause)
+	return Receipt{}, newAppendError(requestID, c.mayBeStored() && !problem.IsDefeatedCondition(cause), cause)
 }
 
 func (c *appendCopies) mayBeStored() bool { return c.hasUnknownResult || c.unansweredCount > 0 }

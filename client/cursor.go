@@ -13,7 +13,8 @@ import (
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
-// ErrVersionConflict means that another client has changed the cursor, or that a topic has another partition count.
+// ErrVersionConflict means that a key does not have the expected version, that another client has changed the cursor,
+// or that a topic exists with other properties.
 var ErrVersionConflict error = problem.VersionConflict
 
 type (

@@ -26,6 +26,7 @@ var (
 	ErrNotFound           error = problem.NotFound
 	ErrPredecessorMissing error = problem.PredecessorMissing
 	ErrRequestIDConflict  error = problem.RequestIDConflict
+	ErrFenced             error = problem.Fenced
 	ErrOverloaded         error = problem.Overloaded
 	ErrQuotaExceeded      error = problem.QuotaExceeded
 	ErrNoQuorum           error = problem.NoQuorum

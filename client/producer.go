@@ -61,7 +61,15 @@ func (c *Client) NewProducer(config ProducerConfig) *Producer {
 // would return. Callbacks run in order, one at a time, and must not call the producer's methods.
 // An error matches [ErrRefused], and leaves the producer as it was.
 func (p *Producer) Append(ctx context.Context, requestID string, callback func(Receipt, error), events ...Event) error {
+	return p.AppendIf(ctx, requestID, Conditions{}, callback, events...)
+}
+
+// AppendIf is [Producer.Append] with the conditions of [Client.AppendIf].
+func (p *Producer) AppendIf(ctx context.Context, requestID string, conditions Conditions, callback func(Receipt, error), events ...Event) error {
 	request, err := event.NewAppend(requestID, "", events...)
+	if err == nil {
+		request.Conditions, err = conditions.Encode()
+	}
 	if err != nil {
 		return newAppendError(requestID, false, err)
 	}

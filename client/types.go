@@ -11,6 +11,7 @@ type (
 	// Timestamp is nanoseconds since the Unix epoch. Its Time method returns a time.Time.
 	Timestamp = event.Timestamp
 	// Event is what a producer stores: Data, and an optional Key, Topic, Headers, ProducerTime and ProducerPartition.
+	// In a versioned topic it needs a Version, which is 1 more than that of [Client.ReadLast].
 	// Nil Data is stored as empty; IsDataNull makes it a tombstone. A nil Key is none.
 	Event = event.Event
 	// ProducerTime is the time that a producer states for an event. The zero value is none.

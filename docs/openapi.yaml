@@ -27,6 +27,9 @@ paths:
         - {name: key, in: query, description: The key as text, schema: {type: string}}
         - {name: header, in: query, description: NAME=VALUE, schema: {type: array, items: {type: string}}}
         - {name: producer_time_ms, in: query, schema: {$ref: "#/components/schemas/ProducerTime"}}
+        - {name: expected_version, in: query, description: "Required in a versioned topic. The key's version, or 0 for a new key.", schema: {type: integer, format: int64, minimum: 0}}
+        - {name: fence, in: query, description: "NAME:EPOCH of a writer. Any but its latest epoch gets fenced.", schema: {type: string}}
+        - {name: move_cursor, in: query, description: "NAME:FROM:TO. The cursor must be at FROM, and moves in the same commit.", schema: {type: string}}
       requestBody:
         description: The event's data, which is stored exactly. Content-Type is ignored.
         content:
@@ -58,6 +61,7 @@ paths:
         - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/min_end_offset"
         - $ref: "#/components/parameters/cluster_id"
+        - {name: last, in: query, description: "Return only the newest event of key, in topic if that is set, with a leader read", schema: {type: integer, enum: [1]}}
         - {name: limit, in: query, description: The most events to return, schema: {type: integer, minimum: 1, default: 1000}}
       responses:
         "200":
@@ -171,6 +175,33 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Topic"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/writers:
+    get:
+      operationId: listWriters
+      summary: List the fenced writers
+      responses:
+        "200":
+          description: The writers that the token may use, sorted by name
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriterList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/writers/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+    post:
+      operationId: startWriter
+      summary: Start a new epoch of a writer
+      responses:
+        "200":
+          description: No append with an earlier epoch is stored from now on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Writer"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteWriter
+      summary: End all epochs of a writer
+      responses:
+        "204":
+          description: The writer does not exist now.
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cursors:
     get:
       operationId: listCursors
@@ -497,6 +528,8 @@ components:
         request_id: {$ref: "#/components/schemas/RequestID"}
         after: {type: string, nullable: true, description: "The request ID of an earlier line of this request, which must get a receipt first"}
         after_any: {type: string, nullable: true, description: "Instead of after, a request ID that must be in the log first, with any events"}
+        fence: {type: string, nullable: true, description: "NAME:EPOCH of a writer. Any but its latest epoch gets fenced."}
+        move_cursor: {type: string, nullable: true, description: "NAME:FROM:TO. The cursor must be at FROM, and moves in the same commit."}
         expect_stored: {type: boolean, description: "Store nothing, and get a receipt only once this append is in the log with these events."}
         events: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/NewEvent"}}
     NewEvent:
@@ -517,6 +550,7 @@ components:
         headers: {type: array, items: {$ref: "#/components/schemas/Header"}}
         producer_time_ms: {$ref: "#/components/schemas/ProducerTime"}
         producer_partition: {$ref: "#/components/schemas/ProducerPartition"}
+        expected_version: {type: integer, format: int64, minimum: 0, nullable: true, description: "Required in a versioned topic. The key's version, or 0 for a new key."}
     Header:
       type: object
       description: It has exactly one value field.
@@ -548,6 +582,7 @@ components:
         headers: {type: array, items: {$ref: "#/components/schemas/Header"}}
         producer_time_ms: {$ref: "#/components/schemas/ProducerTime"}
         producer_partition: {$ref: "#/components/schemas/ProducerPartition"}
+        version: {type: integer, format: int64, minimum: 1, description: The version of the key. Only events of versioned topics have it.}
     Page:
       type: object
       required: [events, next_offset]
@@ -570,9 +605,10 @@ components:
       required: [code, detail, status, title]
       properties:
         start_offset: {type: integer, format: int64, description: The first offset of the log. Only the code trimmed has it.}
+        version: {type: integer, format: int64, description: "The key's version, if last=1 finds that a trim has removed its newest event"}
         code:
           type: string
-          enum: [invalid_request, unauthenticated, forbidden, not_found, trimmed, history_mismatch, predecessor_missing, version_conflict,
+          enum: [invalid_request, unauthenticated, forbidden, not_found, trimmed, history_mismatch, predecessor_missing, version_conflict, fenced,
             too_large, request_id_conflict, overloaded, quota_exceeded, no_quorum, lagging, outcome_unknown, storage_full, superseded]
         detail: {type: string, description: The cause and the remedy}
         outcome: {type: string, enum: [refused, unknown], description: With unknown the append may be stored. Retry it with the same request ID.}
@@ -592,6 +628,19 @@ components:
         name: {$ref: "#/components/schemas/TopicName"}
         partition_count: {type: integer, format: int64}
         first_offset: {$ref: "#/components/schemas/Offset"}
+        versioned: {type: boolean}
+    Writer:
+      type: object
+      required: [name, epoch]
+      properties:
+        name: {type: string}
+        epoch: {type: integer, format: int64}
+        owner: {type: string, description: "The token name that may start and delete the writer, besides admins"}
+    WriterList:
+      type: object
+      required: [writers]
+      properties:
+        writers: {type: array, items: {$ref: "#/components/schemas/Writer"}}
     TopicList:
       type: object
       required: [topics]
@@ -602,6 +651,7 @@ components:
       additionalProperties: false
       properties:
         partition_count: {type: integer, minimum: 1, maximum: 256, description: The default is 12. It can never change.}
+        versioned: {type: boolean, description: Each event needs a key and expected_version. It can never change.}
     Cursor:
       type: object
       required: [name, next_offset, version]

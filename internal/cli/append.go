@@ -28,6 +28,7 @@ type appendOptions struct {
 	headers                  []string
 	nullHeaders              []string
 	producerTime             string
+	expectedVersion          uint64
 	isWhole, isJSON          bool
 	isDataNull               bool
 	allowsPartialAppends     bool
@@ -74,6 +75,9 @@ With --request-id-field or --input-format jsonl, each line has its own request I
 	flags.StringArrayVar(&options.nullHeaders, "null-header", nil, "`NAME` of a header with a null value, after the other headers; repeatable")
 	flags.BoolVar(&options.isDataNull, "null-data", false, "append one event with null data, which Kafka consumers see as a tombstone")
 	flags.StringVar(&options.producerTime, "producer-time", "", "`TIME` that every event states as its own, in RFC 3339")
+	flags.Uint64Var(&options.expectedVersion, "expected-version", 0, "store the event only if its key has `VERSION`, which is 0 for a new key; with --key, each further line expects the next")
+	flags.String("fence", "", "store the events only while `NAME:EPOCH` is the latest epoch of that writer")
+	flags.String("move-cursor", "", "store the one event only if the cursor is at FROM, and move it in the same commit, as `NAME:FROM:TO`")
 	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
 	// --format is only an alias, so that QUORLOG_FORMAT, set for read, does not change what is stored.
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
@@ -100,6 +104,10 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
+	conditions, err := event.ParseConditions(getOptionalFlag(command.Flags(), "fence"), getOptionalFlag(command.Flags(), "move-cursor"))
+	if err != nil {
+		return err
+	}
 	input, err := o.openInput(command, arguments)
 	if err != nil {
 		return err
@@ -115,7 +123,7 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 	defer cluster.Close()
 
 	summary := appendSummary{RequestID: o.requestID}
-	current := upload{producer: cluster.NewProducer(client.ProducerConfig{}), summary: summary}
+	current := upload{producer: cluster.NewProducer(client.ProducerConfig{}), conditions: conditions, summary: summary}
 	if hasRequestID && len(arguments) == 0 {
 		current.storedCount, err = countStoredEvents(command.Context(), cluster, o.requestID)
 	}
@@ -141,12 +149,14 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 // checkFlags refuses a flag that would have no effect.
 func (o *appendOptions) checkFlags(flags *pflag.FlagSet, isWhole, hasInputIDs bool) error {
 	isImport := o.inputFormat.value == formatJSONLines
-	eventFlags := []string{"key", "key-field", "request-id-field", "header", "null-header", "producer-time"}
+	eventFlags := []string{"key", "key-field", "request-id-field", "header", "null-header", "producer-time", "expected-version"}
 	switch index := slices.IndexFunc(eventFlags, flags.Changed); {
 	case isImport && index >= 0:
 		return fmt.Errorf("--input-format jsonl takes the events' fields from the input; remove --%s", eventFlags[index])
 	case isImport && isWhole:
 		return errors.New("--input-format jsonl reads the lines of --file or of standard input; remove DATA, --whole and --null-data")
+	case flags.Changed("move-cursor") && !isWhole:
+		return errors.New("--move-cursor applies to one append; pass DATA, --whole or --null-data")
 	case o.allowsPartialAppends && !isImport:
 		return errors.New("--allow-partial-appends applies to an export; pass --input-format jsonl")
 	case o.requestIDPrefix != "" && !hasInputIDs:
@@ -207,8 +217,18 @@ func (o *appendOptions) buildTemplate(flags *pflag.FlagSet) (template client.Eve
 			return template, fmt.Errorf("--producer-time is %q; use a time from 1970 on in RFC 3339, such as 2027-01-31T08:00:00.250Z", o.producerTime)
 		}
 	}
-	template.IsDataNull = o.isDataNull
-	return template, nil
+	if template.IsDataNull = o.isDataNull; flags.Changed("expected-version") {
+		template.Version, err = event.ConvertExpectedVersion("--expected-version", o.expectedVersion)
+	}
+	return template, err
+}
+
+// getOptionalFlag returns nil for a flag that the user did not set.
+func getOptionalFlag(flags *pflag.FlagSet, name string) *string {
+	if !flags.Changed(name) {
+		return nil
+	}
+	return new(flags.Lookup(name).Value.String())
 }
 
 func (o *appendOptions) openInput(command *cobra.Command, arguments []string) (io.Reader, error) {

@@ -58,6 +58,9 @@ func (s *dataSender) sendData(lineNumber int, data []byte) error {
 			next.Key = values[0]
 		}
 	}
+	if next.Version > 0 && !s.keyField.isSet() {
+		s.template.Version++
+	}
 	return s.send(lineNumber, requestID, next)
 }
 

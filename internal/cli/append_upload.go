@@ -67,7 +67,8 @@ type sendFunc func(lineNumber int, requestID string, events ...client.Event) err
 
 // upload appends the events of one input, pipelined and in order.
 type upload struct {
-	producer *client.Producer
+	producer   *client.Producer
+	conditions client.Conditions
 	// storedCount is how many events earlier runs stored under the same request ID.
 	storedCount int
 	sentCount   int
@@ -136,7 +137,7 @@ func (u *upload) sendAppend(ctx context.Context, lineNumber int, requestID strin
 	}
 	sent := &sentAppend{requestID: requestID}
 	u.last = sent
-	return u.producer.Append(ctx, requestID, func(receipt client.Receipt, err error) {
+	return u.producer.AppendIf(ctx, requestID, u.conditions, func(receipt client.Receipt, err error) {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
 		if err == nil {

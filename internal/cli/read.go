@@ -95,10 +95,14 @@ func newReadCommand() *cobra.Command {
 	options := addReadFlags(command, "the start of the log")
 	consistency := choice{"leader", []string{"leader", "follower"}}
 	command.Flags().Var(&consistency, "consistency", "leader includes every acknowledged append; follower may lag, and needs no quorum")
+	isLast := command.Flags().Bool("last", false, "print only the newest event of --key, or nothing if it has none")
 	command.RunE = func(*cobra.Command, []string) error {
 		return options.run(command, func(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) error {
 			if consistency.value == "follower" {
 				start.Consistency = client.ConsistencyFollower
+			}
+			if start.IsLast = *isLast; start.IsLast {
+				return printLastEvent(ctx, cluster, start, printer)
 			}
 			err := printLog(ctx, cluster, start, printer)
 			for startsAtLogStart := !command.Flags().Changed("from"); startsAtLogStart && printer.nextOffset == 0; {
@@ -113,6 +117,14 @@ func newReadCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+func printLastEvent(ctx context.Context, cluster *client.Client, request client.ReadRequest, printer *recordPrinter) error {
+	page, err := cluster.Read(ctx, request)
+	if err == nil {
+		_, err = printer.printPage(page)
+	}
+	return err
 }
 
 // printLog stops at the end offset of the first page, so that it terminates while the log grows. A leader

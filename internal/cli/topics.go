@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -38,13 +39,18 @@ func newTopicListCommand(usage, summary string) *cobra.Command {
 
 func newTopicCreateCommand() *cobra.Command {
 	var partitionCount int
+	var isVersioned bool
 	command := newTopicCommand("create NAME", "Create a topic, whose partition count can never change", func(command *cobra.Command, cluster *client.Client, name string) (client.Topic, error) {
 		if partitionCount < 1 || partitionCount > client.MaxPartitionCount {
 			return client.Topic{}, fmt.Errorf("--partitions is %d; use 1 to %d", partitionCount, client.MaxPartitionCount)
 		}
+		if isVersioned {
+			return cluster.CreateVersionedTopic(command.Context(), name, partitionCount)
+		}
 		return cluster.CreateTopic(command.Context(), name, partitionCount)
 	})
 	command.Flags().IntVar(&partitionCount, "partitions", client.DefaultPartitionCount, "the most consumers of one group that can share the topic")
+	command.Flags().BoolVar(&isVersioned, "versioned", false, "store an event only if its key has the version that it expects; this can never change either")
 	return command
 }
 
@@ -68,6 +74,12 @@ func printTopics(output io.Writer, topics ...client.Topic) error {
 	rows := [][]string{{"TOPIC", "PARTITIONS", "FIRST OFFSET"}}
 	for _, topic := range topics {
 		rows = append(rows, []string{topic.Name, fmt.Sprint(topic.PartitionCount), fmt.Sprint(topic.FirstOffset)})
+	}
+	if slices.ContainsFunc(topics, func(topic client.Topic) bool { return topic.IsVersioned }) {
+		rows[0] = append(rows[0], "VERSIONED")
+		for index, topic := range topics {
+			rows[index+1] = append(rows[index+1], fmt.Sprint(topic.IsVersioned))
+		}
 	}
 	return printTable(output, rows)
 }

@@ -30,6 +30,8 @@ type AppendDecoder struct {
 		After            string     `json:"after"`
 		AfterAny         string     `json:"after_any"`
 		IsExpectedStored bool       `json:"expect_stored"`
+		Fence            *string    `json:"fence"`
+		MoveCursor       *string    `json:"move_cursor"`
 		Events           eventArray `json:"events"`
 	}
 }
@@ -47,7 +49,7 @@ type AppendLine struct {
 func (d *AppendDecoder) DecodeAppend(line []byte) (AppendLine, error) {
 	object, events := &d.object, &d.object.Events
 	object.RequestID, object.After, events.eventCount, events.err = "", "", 0, nil
-	object.AfterAny, object.IsExpectedStored = "", false
+	object.AfterAny, object.IsExpectedStored, object.Fence, object.MoveCursor = "", false, nil, nil
 	events.payload.Reset(d.payload[:0])
 	if err := unmarshalLine(line, object, AppendSyntax); err != nil {
 		return AppendLine{}, err
@@ -57,10 +59,11 @@ func (d *AppendDecoder) DecodeAppend(line []byte) (AppendLine, error) {
 	}
 	d.payload = events.payload.FinishPayload()
 	request := event.Append{RequestID: object.RequestID, After: cmp.Or(object.After, object.AfterAny), EventCount: events.eventCount, Payload: d.payload}
-	if err := cmp.Or(events.err, event.ValidateRequestID("request_id", request.RequestID), event.CheckUnreserved(request.RequestID), request.Validate()); err != nil {
+	conditions, conditionsErr := event.EncodeConditionTexts(object.Fence, object.MoveCursor)
+	if err := cmp.Or(events.err, conditionsErr, event.ValidateRequestID("request_id", request.RequestID), event.CheckUnreserved(request.RequestID), request.Validate()); err != nil {
 		return AppendLine{}, err
 	}
-	request.Payload = bytes.Clone(request.Payload)
+	request.Payload, request.Conditions = bytes.Clone(request.Payload), conditions
 	return AppendLine{Append: request, AcceptsAnyPredecessor: object.AfterAny != "", IsExpectedStored: object.IsExpectedStored}, nil
 }
 
@@ -100,6 +103,7 @@ type RecordDecoder struct {
 		RequestID   string       `json:"request_id"`
 		Timestamp   textField    `json:"timestamp"`
 		Writer      textField    `json:"writer"`
+		Version     uint64       `json:"version"`
 		AppendIndex uint32       `json:"append_index"`
 		AppendCount uint32       `json:"append_count"`
 		// IsAppendPositionUnknown is in some exports of v0.3.0, in place of AppendCount.
@@ -118,12 +122,13 @@ func (d *RecordDecoder) HasOffset() bool { return d.object.Offset != absentOffse
 // Its AppendPosition.Count is the line's append_count, which may be 1. Its errors are *problem.Error.
 func (d *RecordDecoder) DecodeRecord(line []byte) (event.Record, error) {
 	object := &d.object
-	object.Offset, object.RequestID, object.AppendIndex, object.AppendCount = absentOffset, "", 0, 0
+	object.Offset, object.RequestID, object.AppendIndex, object.AppendCount, object.Version = absentOffset, "", 0, 0, 0
 	object.reset()
 	if err := unmarshalLine(line, object, recordSyntax); err != nil {
 		return event.Record{}, err
 	}
 	converted, err := object.convertToEvent(0)
+	converted.Version = cmp.Or(converted.Version, object.Version)
 	position := event.AppendPosition{Index: object.AppendIndex, Count: object.AppendCount}
 	record := event.Record{Event: converted, RequestID: object.RequestID, AppendPosition: position}
 	if d.HasOffset() {

@@ -59,6 +59,9 @@ func (e *Encoder) AppendView(buffer []byte, record *event.RecordView) []byte {
 	if record.Topic != "" {
 		buffer = appendText(e, append(buffer, `,"topic":`...), record.Topic)
 	}
+	if record.Version != 0 {
+		buffer = strconv.AppendUint(append(buffer, `,"version":`...), record.Version, 10)
+	}
 	if record.Writer != "" {
 		buffer = appendText(e, append(buffer, `,"writer":`...), record.Writer)
 	}

@@ -23,6 +23,7 @@ type eventObject struct {
 	Headers           headerArray `json:"headers"`
 	ProducerTime      *int64      `json:"producer_time_ms"`
 	ProducerPartition *int32      `json:"producer_partition"`
+	ExpectedVersion   *uint64     `json:"expected_version"`
 }
 
 func (o *eventObject) reset() {
@@ -33,7 +34,7 @@ func (o *eventObject) reset() {
 	o.DataJSON.reset()
 	o.KeyText.reset()
 	o.Headers.reset()
-	o.Topic, o.ProducerTime, o.ProducerPartition = "", nil, nil
+	o.Topic, o.ProducerTime, o.ProducerPartition, o.ExpectedVersion = "", nil, nil, nil
 }
 
 // convertToEvent returns an event that aliases the object. Errors name it by index.
@@ -62,6 +63,9 @@ func (o *eventObject) convertToEvent(index int) (converted event.Event, err erro
 	}
 	if o.ProducerPartition != nil {
 		converted.ProducerPartition = event.NewProducerPartition(*o.ProducerPartition)
+	}
+	if o.ExpectedVersion != nil && err == nil {
+		converted.Version, err = event.ConvertExpectedVersion("expected_version", *o.ExpectedVersion)
 	}
 	return converted, err
 }

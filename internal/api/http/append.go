@@ -81,7 +81,7 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 	if posted.Data, err = readEventBody(response, request); err != nil {
 		return err
 	}
-	encoded, err := event.NewAppend(requestID, "", posted)
+	encoded, err := newEventAppend(requestID, posted, query)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ var scopesByRoute = map[*route]routeScopes{
 	routes["/v1/tail"]:                {get: auth.ScopeRead},
 	routes["/v1/cursors"]:             {get: auth.ScopeRead},
 	routes[cursorPathPrefix]:          {get: auth.ScopeRead, other: auth.ScopeRead},
+	routes["/v1/writers"]:             {get: auth.ScopeAppend},
+	routes[writerPathPrefix]:          {other: auth.ScopeAppend},
 	routes["/v1/topics"]:              {get: auth.ScopeAny},
 	routes[topicPathPrefix]:           {get: auth.ScopeAny},
 	routes[requestPathPrefix]:         {get: auth.ScopeAny},

@@ -42,6 +42,9 @@ func appendProblem(buffer []byte, statusCode int, failure *problem.Error) []byte
 	case problem.Trimmed:
 		startOffset, _ := service.GetStartOffset(failure)
 		buffer = appendIntegerField(buffer, `,"start_offset":`, startOffset)
+		if version := problem.GetTrimmedVersion(failure); version > 0 {
+			buffer = appendIntegerField(buffer, `,"version":`, int64(version))
+		}
 	case problem.OutcomeUnknown:
 		buffer = append(buffer, `,"outcome":"unknown"`...)
 	default:

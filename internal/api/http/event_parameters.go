@@ -9,7 +9,7 @@ import (
 )
 
 // eventParameters are the query parameters of POST /v1/events.
-var eventParameters = []string{"topic", "key", "header", "producer_time_ms"}
+var eventParameters = []string{"topic", "key", "header", "producer_time_ms", "expected_version", "fence", "move_cursor"}
 
 // parseEventParameters converts a result of parseQuery to an event without data.
 func parseEventParameters(query url.Values) (event.Event, error) {
@@ -36,5 +36,28 @@ func parseEventParameters(query url.Values) (event.Event, error) {
 		}
 		parsed.ProducerTime = event.NewProducerTime(int64(milliseconds))
 	}
+	if query.Has("expected_version") {
+		expected, err := strconv.ParseUint(query.Get("expected_version"), 10, 64)
+		if err != nil {
+			return parsed, newParameterError("expected_version", query.Get("expected_version"), "the version of the key's newest event, or 0 for a new key")
+		}
+		parsed.Version, err = event.ConvertExpectedVersion("expected_version", expected)
+		return parsed, err
+	}
 	return parsed, nil
+}
+
+// newEventAppend returns the append of POST /v1/events.
+func newEventAppend(requestID string, posted event.Event, query url.Values) (event.Append, error) {
+	getOptional := func(name string) *string {
+		if values := query[name]; len(values) > 0 {
+			return &values[0]
+		}
+		return nil
+	}
+	built, err := event.NewAppend(requestID, "", posted)
+	if err == nil {
+		built.Conditions, err = event.EncodeConditionTexts(getOptional("fence"), getOptional("move_cursor"))
+	}
+	return built, err
 }

@@ -135,7 +135,7 @@ func buildSimpleAppend(request simpleRequest) (event.Append, error) {
 		return event.Append{}, err
 	}
 	posted.Data = request.body
-	return event.NewAppend(requestID, "", posted)
+	return newEventAppend(requestID, posted, query)
 }
 
 func (c *fastConn) writeResponse(result appendResult) error {

@@ -23,7 +23,7 @@ func checkPreconditions(request *http.Request) error {
 		case strings.HasPrefix(request.URL.Path, cursorPathPrefix):
 			remedy = "use if_version=N on a write, with 0 for a cursor that must not exist"
 		case request.Method == http.MethodPost:
-			remedy = "remove it; a request ID is stored only once without it"
+			remedy = "remove it; a request ID is stored only once without it, and a versioned topic takes expected_version=N"
 		}
 		return problem.Errorf(problem.InvalidRequest, "the %s header is not supported; %s", name, remedy)
 	}

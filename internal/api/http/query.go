@@ -61,6 +61,10 @@ func parseReadRequest(query url.Values) (service.ReadRequest, error) {
 			if request.Wait, err = time.ParseDuration(value); err != nil {
 				err = newParameterError(name, value, "a duration with a unit, such as 5s, of at most "+service.MaxWait.String())
 			}
+		case "last":
+			if request.IsLast = value == "1"; !request.IsLast || query.Has("from") {
+				err = newParameterError(name, value, "1, and no from")
+			}
 		case "consistency":
 			request.Consistency, err = parseConsistency(value)
 		}

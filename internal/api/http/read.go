@@ -83,7 +83,7 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 	}
 	pages := h.newPageReader(request.Context(), jsonFormat)
 	defer pages.Release()
-	page, err := h.readPage(request.Context(), pages, response, query, read, !query.Has("from"))
+	page, err := h.readPage(request.Context(), pages, response, query, read, !query.Has("from") && !read.IsLast)
 	if err != nil {
 		return err
 	}

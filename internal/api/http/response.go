@@ -27,6 +27,7 @@ var statusCodes = map[problem.Code]int{
 	problem.Trimmed:            http.StatusGone,
 	problem.HistoryMismatch:    http.StatusConflict,
 	problem.VersionConflict:    http.StatusPreconditionFailed,
+	problem.Fenced:             http.StatusConflict,
 	problem.RequestIDConflict:  http.StatusUnprocessableEntity,
 	problem.Overloaded:         http.StatusTooManyRequests,
 	problem.QuotaExceeded:      http.StatusTooManyRequests,

@@ -28,7 +28,7 @@ type route struct {
 var routes = map[string]*route{
 	"/v1/events": {
 		get: endpoint{(*handler).servePage, []string{"from", "since", "limit", "wait", "consistency", "min_end_offset",
-			"until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id", "encoding"}},
+			"until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id", "encoding", "last"}},
 		post: endpoint{(*handler).serveEventAppend, eventParameters},
 	},
 	cursorPathPrefix: {
@@ -37,6 +37,8 @@ var routes = map[string]*route{
 		delete: endpoint{(*handler).serveCursorWrite, []string{"if_version"}},
 	},
 	topicPathPrefix:   {get: endpoint{serve: (*handler).serveTopic}, put: endpoint{serve: (*handler).serveTopicCreation}},
+	writerPathPrefix:  {post: endpoint{serve: (*handler).serveWriterStart}, delete: endpoint{serve: (*handler).serveWriterDeletion}},
+	"/v1/writers":     {get: endpoint{serve: (*handler).serveWriters}},
 	voterPathPrefix:   {put: endpoint{serve: (*handler).serveVoterAssignment}},
 	settingPathPrefix: {put: endpoint{serve: (*handler).serveSettingWrite}},
 	"/v1/config":      {get: endpoint{serve: (*handler).serveSettings}},
@@ -62,7 +64,7 @@ var routes = map[string]*route{
 }
 
 func findRoute(path string) *route {
-	for _, prefix := range [...]string{eventPathPrefix, cursorPathPrefix, topicPathPrefix, voterPathPrefix, settingPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
+	for _, prefix := range [...]string{eventPathPrefix, cursorPathPrefix, topicPathPrefix, writerPathPrefix, voterPathPrefix, settingPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
 		if strings.HasPrefix(path, prefix) {
 			return routes[prefix]
 		}

@@ -36,13 +36,14 @@ func (h *handler) serveTopic(response http.ResponseWriter, request *http.Request
 }
 
 func (h *handler) serveTopicCreation(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	partitionCount, err := readPartitionCount(request.Body)
+	requested, err := readTopicBody(request.Body)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := newBackendContext(request)
 	defer cancel()
-	topic, isCreated, err := h.backend.CreateTopic(ctx, service.Topic{Name: strings.TrimPrefix(request.URL.Path, topicPathPrefix), PartitionCount: partitionCount})
+	requested.Name = strings.TrimPrefix(request.URL.Path, topicPathPrefix)
+	topic, isCreated, err := h.backend.CreateTopic(ctx, requested)
 	if err != nil {
 		return err
 	} else if !isCreated {
@@ -55,22 +56,23 @@ func (h *handler) serveTopicCreation(response http.ResponseWriter, request *http
 	return err
 }
 
-// readPartitionCount returns 0 for a body without a count. It rejects unknown fields, because
-// the default count that a misspelled one would select can never be changed.
-func readPartitionCount(body io.Reader) (int, error) {
+// readTopicBody returns a topic without a name. It rejects unknown fields, because
+// the default that a misspelled one would select can never be changed.
+func readTopicBody(body io.Reader) (service.Topic, error) {
 	text, err := io.ReadAll(io.LimitReader(body, maxTopicBodyBytes+1))
 	if err != nil {
-		return 0, newBodyError(err)
+		return service.Topic{}, newBodyError(err)
 	}
 	var decoded struct {
-		PartitionCount int `json:"partition_count"`
+		PartitionCount int  `json:"partition_count"`
+		IsVersioned    bool `json:"versioned"`
 	}
 	if trimmed := strings.TrimSpace(strings.TrimPrefix(string(text), byteOrderMark)); trimmed != "" {
 		err = json.Unmarshal([]byte(trimmed), &decoded, json.RejectUnknownMembers(true))
 	}
 	if err != nil || len(text) > maxTopicBodyBytes {
-		return 0, problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid; send {"partition_count": N} with an integer N from 1 to %d, or no body for %d partitions`,
+		return service.Topic{}, problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid; send {"partition_count": N, "versioned": false} with an integer N from 1 to %d, or no body for %d partitions`,
 			text, event.MaxPartitionCount, service.DefaultPartitionCount)
 	}
-	return decoded.PartitionCount, nil
+	return service.Topic{PartitionCount: decoded.PartitionCount, IsVersioned: decoded.IsVersioned}, nil
 }

@@ -25,11 +25,12 @@ var (
 	produceErrors = errorTable{defaultError: kerr.NotEnoughReplicas, byCode: map[problem.Code]*kerr.Error{
 		// Java, librdkafka and sarama reload no metadata after NOT_ENOUGH_REPLICAS, so they would stay
 		// with a gateway that is partitioned from the voters.
-		problem.NoQuorum:       kerr.NotLeaderForPartition,
-		problem.OutcomeUnknown: kerr.RequestTimedOut,
-		problem.TooLarge:       kerr.MessageTooLarge,
-		problem.InvalidRequest: kerr.InvalidRecord,
-		problem.Forbidden:      kerr.TopicAuthorizationFailed,
+		problem.NoQuorum:        kerr.NotLeaderForPartition,
+		problem.OutcomeUnknown:  kerr.RequestTimedOut,
+		problem.TooLarge:        kerr.MessageTooLarge,
+		problem.InvalidRequest:  kerr.InvalidRecord,
+		problem.VersionConflict: kerr.InvalidRecord,
+		problem.Forbidden:       kerr.TopicAuthorizationFailed,
 	}}
 	producerIDErrors = errorTable{defaultError: kerr.CoordinatorLoadInProgress, byCode: map[problem.Code]*kerr.Error{
 		problem.Forbidden: kerr.ClusterAuthorizationFailed,

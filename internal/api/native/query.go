@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/read/readbudget"
@@ -68,6 +69,8 @@ func (r *queryRunner) startQuery(request clientproto.Request) {
 		group, serve = &r.finds, r.serveTopicRequest
 	case clientproto.KindListSettings, clientproto.KindSetSetting:
 		group, serve = &r.finds, r.serveSettingRequest
+	case clientproto.KindStartWriter, clientproto.KindDeleteWriter, clientproto.KindListWriters:
+		group, serve = &r.finds, r.serveWriterRequest
 	case clientproto.KindFind:
 		group, serve = &r.finds, r.serveFind
 	}
@@ -175,6 +178,9 @@ func (r *queryRunner) sendPage(id clientproto.CorrelationID, page service.Page) 
 		remainingBytes = 0 // A tail reuses the memory of its selection.
 	}
 	removeForbiddenLogPositionAppend(page.Selection, r.conn.Grant())
+	if page.Selection != nil && r.conn.Version() < wire.Version4 {
+		page.Selection = page.Selection.OmitVersions()
+	}
 	r.sendReply(&clientproto.Reply{Kind: clientproto.KindPage, ID: id, Page: page})
 	for unsentBytes := page.CountBytes(); ; {
 		stepBytes := min(unsentBytes, progressBytes)

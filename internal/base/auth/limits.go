@@ -15,7 +15,7 @@ type Limits struct {
 	Topics []string `json:"topics,omitempty"`
 	// RequestIDPrefix must start each request ID that the token appends or looks up.
 	RequestIDPrefix string `json:"request_id_prefix,omitempty"`
-	// CursorPrefix must start the name of each cursor and Kafka group that the token uses.
+	// CursorPrefix must start the name of each cursor, Kafka group and writer that the token uses.
 	CursorPrefix string `json:"cursor_prefix,omitempty"`
 	// RequiresRequestID refuses Kafka records without a request ID of their own.
 	RequiresRequestID bool `json:"require_request_id,omitempty"`
@@ -106,7 +106,27 @@ func (g *Grant) AuthorizeAppend(request *event.Append) error {
 	if g != nil && g.claims.RequiresRequestID && strings.HasPrefix(request.RequestID, event.KafkaIDPrefix) {
 		return problem.Errorf(problem.Forbidden, "the token %q requires request IDs; set the header quorlog-request-id on every record", g.claims.Name)
 	}
+	if request.Conditions != "" {
+		if err := g.authorizeConditions(request.Conditions); err != nil {
+			return err
+		}
+	}
 	return g.AuthorizeRequestID(request.RequestID)
+}
+
+// authorizeConditions leaves the owner of a cursor to the leader, which knows it at the append's position in the log.
+func (g *Grant) authorizeConditions(encoded event.EncodedConditions) error {
+	conditions, err := encoded.Decode()
+	if err == nil && conditions.Fence.Name != "" {
+		err = g.AuthorizeCursorName(conditions.Fence.Name)
+	}
+	switch {
+	case err != nil || conditions.Cursor.Name == "":
+		return err
+	case !g.HasScope(ScopeRead):
+		return problem.Errorf(problem.Forbidden, "moving a cursor needs the scope %s, and the token %q has %v; create another with `quorlog token create`", ScopeRead, g.claims.Name, g.claims.Scopes)
+	}
+	return g.AuthorizeCursorName(conditions.Cursor.Name)
 }
 
 // GetCursorPrefix returns the prefix of the names for which PermitsCursorName is true.
@@ -122,7 +142,7 @@ func (g *Grant) PermitsCursorName(name string) bool {
 	return g == nil || strings.HasPrefix(name, g.claims.CursorPrefix)
 }
 
-// AuthorizeCursorName checks the name of a cursor or of a Kafka group.
+// AuthorizeCursorName checks the name of a cursor, a Kafka group or a writer.
 func (g *Grant) AuthorizeCursorName(name string) error {
 	if g.PermitsCursorName(name) {
 		return nil

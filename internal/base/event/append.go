@@ -1,6 +1,7 @@
 package event
 
 import (
+	"cmp"
 	"math"
 	"strings"
 	"time"
@@ -43,6 +44,8 @@ type Append struct {
 	Writer string
 	// Quota is that of the client's token, or nil. It is neither stored nor encoded.
 	Quota *Quota
+	// Conditions decide whether the append is stored. Encode omits them. They may alias the same memory as Payload.
+	Conditions EncodedConditions
 	// AttemptNumber counts the client's attempts from 1, or is 0 if the client does not count them.
 	// It only orders admission in an overload, and is not stored.
 	AttemptNumber uint32
@@ -106,8 +109,9 @@ func (a *Append) validateEvents(events []Event) (totalBytes int, err error) {
 		view := RecordView{Record: Record{Event: events[index]}}
 		return view.Size(), view.hasValidHeaderNames()
 	})
+	var versions versionValidator
 	for i := 0; i < len(events) && err == nil; i++ {
-		err = events[i].getTopicPartition().validate()
+		err = cmp.Or(events[i].getTopicPartition().validate(), versions.validateEvent(i, &events[i]))
 	}
 	return totalBytes, err
 }
@@ -189,7 +193,7 @@ func (a Append) HashContent() ContentHash { return ContentHash(xxh3.Hash(a.Paylo
 
 // Size returns an upper bound on the bytes that the append takes in a frame or in a batch.
 func (a Append) Size() int {
-	return len(a.RequestID) + len(a.After) + len(a.Payload) + len(a.Writer) + 16
+	return len(a.RequestID) + len(a.After) + len(a.Payload) + len(a.Writer) + len(a.Conditions) + 16
 }
 
 // Encode writes:
@@ -236,7 +240,15 @@ func (a Append) Validate() error {
 	if err := a.checkPayloadSize(); err != nil {
 		return err
 	}
-	return validateTopicRuns(events, a.EventCount)
+	if a.Conditions != "" {
+		if _, err := a.Conditions.Decode(); err != nil {
+			return err
+		}
+	}
+	if err := validateTopicRuns(events, a.EventCount); err != nil || events.Len() == 0 {
+		return err
+	}
+	return new(a).validateVersionList(events)
 }
 
 // Encode writes:

@@ -12,7 +12,7 @@ const maxDetachedBytes = 256 << 10
 // that waits longer than the others of its read would keep them in memory without a charge.
 func (a *Append) Detach() {
 	if len(a.Payload) < maxDetachedBytes {
-		a.Payload, a.Frame = slices.Clone(a.Payload), nil
+		a.Payload, a.Frame, a.Conditions = slices.Clone(a.Payload), nil, EncodedConditions(strings.Clone(string(a.Conditions)))
 		a.RequestID, a.After, a.Writer = strings.Clone(a.RequestID), strings.Clone(a.After), strings.Clone(a.Writer)
 	}
 }

@@ -38,8 +38,8 @@ func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch,
 		e.topics.addAppend(request, &e.keys)
 	}
 	listsKeys = listsKeys && len(e.keys.encoded) <= payloadBytes/keyHashesDivisor
-	encoder := wire.Encoder{Buffer: header}
-	if topicList := e.topics.encodeTopicList(); len(topicList) > 0 || writerRunsLength > 0 || draft.LatestTime != 0 || listsKeys {
+	encoder, changes := wire.Encoder{Buffer: header}, draft.StateChanges.encoder.Buffer
+	if topicList := e.topics.encodeTopicList(); len(topicList) > 0 || writerRunsLength > 0 || draft.LatestTime != 0 || listsKeys || len(changes) > 0 {
 		encoder.PutBytes(topicList)
 		finishDirectoryEntry(&encoder, 0, writerRunsLength, 0)
 	}
@@ -47,6 +47,9 @@ func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch,
 	freeBytes := MaxBatchBytes - len(encoder.Buffer) - len(e.entries.Buffer) - writerRunsLength - payloadBytes - maxEntryOverheadBytes - latestTimeEntryBytes
 	if listsKeys {
 		freeBytes -= len(e.keys.encoded) + maxEntryOverheadBytes
+	}
+	if len(changes) > 0 {
+		freeBytes -= len(changes) + maxEntryOverheadBytes
 	}
 	if summary := e.topics.encodeSummary(); len(summary) > 0 && len(summary) <= freeBytes {
 		encoder.PutBytes(summary)
@@ -58,6 +61,10 @@ func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch,
 	if listsKeys {
 		encoder.PutBytes(e.keys.encoded)
 		finishDirectoryEntry(&encoder, 0, 0, keyHashesKind)
+	}
+	if len(changes) > 0 {
+		encoder.PutBytes(changes)
+		finishDirectoryEntry(&encoder, 0, 0, stateChangesKind)
 	}
 	return append(encoder.Buffer, e.entries.Buffer...)
 }

@@ -20,6 +20,9 @@ type Event struct {
 	Topic string
 	// ProducerTime is optional. It is part of the content, so a retry must repeat it.
 	ProducerTime ProducerTime
+	// Version is required in a versioned topic, and 0 in any other. It is 1 for the first event of Key, and the
+	// event is stored only if the key's version is Version-1. It is part of the content.
+	Version uint64
 	// ProducerPartition is optional, and part of the content. It is ignored without a Topic.
 	ProducerPartition ProducerPartition
 	// IsDataNull distinguishes null Data, which is a tombstone in Kafka, from empty Data. It is

@@ -18,6 +18,7 @@ const maxSummarizedEvents = 32 << 10
 type eventSummary struct {
 	signature         signature
 	keyHead           keyHead
+	version           uint64
 	partitionHash     uint32
 	producerPartition ProducerPartition
 	appendPosition    AppendPosition
@@ -96,7 +97,7 @@ func (b decodedBatch) summarizeEvents() []eventSummary {
 
 func (b *decodedBatch) summarizeView(view *RecordView) eventSummary {
 	summary := eventSummary{
-		keyHead: newKeyHead(view.Key), partitionHash: view.GetPartitionHash(), producerPartition: view.ProducerPartition, appendPosition: view.AppendPosition,
+		keyHead: newKeyHead(view.Key), version: view.Version, partitionHash: view.GetPartitionHash(), producerPartition: view.ProducerPartition, appendPosition: view.AppendPosition,
 		encoded: locateString(b.payloads, aliasString(view.encoded)), key: locateString(b.payloads, aliasString(view.Key)),
 		topic: locateString(b.payloads, view.Topic), writer: locateString(b.payloads, view.Writer), requestID: locateString(b.Batch, view.RequestID),
 	}
@@ -111,7 +112,7 @@ func (b *decodedBatch) summarizeView(view *RecordView) eventSummary {
 func (b *decodedBatch) restoreView(view *RecordView, summary *eventSummary, offset Offset) {
 	view.scanEvent(wire.NewDecoder(summary.encoded.getBytes(b.payloads)))
 	view.Offset, view.Timestamp, view.RequestID = offset, b.Timestamp(), summary.requestID.getString(b.Batch)
-	view.AppendPosition = summary.appendPosition
+	view.AppendPosition, view.Version = summary.appendPosition, summary.version
 	view.Topic, view.ProducerPartition, view.Writer = summary.topic.getString(b.payloads), summary.producerPartition, summary.writer.getString(b.payloads)
 }
 

@@ -110,7 +110,7 @@ func (e *topicEncoder) addAppend(request *Append, keys *keyHashEncoder) {
 		keys.addKey(view.Key)
 	}
 	// scannedCount is the number of events that precede the position of events.
-	for end, scannedCount := 0, 0; runs.Len() > 0; {
+	for end, scannedCount := 0, 0; end < request.EventCount && runs.Len() > 0; {
 		run := decodeTopicRun(runs)
 		start := end
 		if end += run.eventCount; run.topic == "" {

@@ -7,7 +7,7 @@ import (
 
 // An append's payload:
 //
-//	event... | topic run...
+//	event... | topic run... | optional version list, see version.go
 //	topic run: event count uvarint | topicPartition
 //
 // There is no run if no event has a topic. Otherwise the runs cover all events in order and
@@ -53,8 +53,9 @@ func (e *topicRunEncoder) addEvent(encoder *wire.Encoder, added *Event) {
 	e.last = topicRun{e.last.eventCount + 1, next}
 }
 
-func (e *topicRunEncoder) encodeLastRun(encoder *wire.Encoder) {
-	if e.hasEncodedRun || e.last.topic != "" {
+// encodeLastRun also writes a run without a topic before a version list, so that Append.Validate can name that mistake.
+func (e *topicRunEncoder) encodeLastRun(encoder *wire.Encoder, versions *versionListEncoder) {
+	if e.hasEncodedRun || e.last.topic != "" || len(versions.encoded.Buffer) > 0 {
 		e.last.encode(encoder)
 	}
 }
@@ -67,17 +68,20 @@ func AppendPayload(buffer []byte, events []Event) []byte {
 		events[i].encode(&encoder)
 	}
 	var runs topicRunEncoder
+	var versions versionListEncoder
 	for i := range events {
 		runs.addEvent(&encoder, &events[i])
+		versions.addVersion(events[i].Version)
 	}
-	runs.encodeLastRun(&encoder)
-	return encoder.Buffer
+	runs.encodeLastRun(&encoder, &versions)
+	return versions.appendList(encoder.Buffer)
 }
 
 // PayloadBuilder is AppendPayload for one event at a time. The zero value is ready to use.
 type PayloadBuilder struct {
 	events, encodedRuns wire.Encoder
 	runs                topicRunEncoder
+	versions            versionListEncoder
 }
 
 // Reset starts a payload that is appended to buffer.
@@ -89,16 +93,19 @@ func (b *PayloadBuilder) Reset(buffer []byte) {
 func (b *PayloadBuilder) AddEvent(added *Event) {
 	added.encode(&b.events)
 	b.runs.addEvent(&b.encodedRuns, added)
+	b.versions.addVersion(added.Version)
 }
 
 // Len returns a lower bound on the length of the payload.
-func (b *PayloadBuilder) Len() int { return len(b.events.Buffer) + len(b.encodedRuns.Buffer) }
+func (b *PayloadBuilder) Len() int {
+	return len(b.events.Buffer) + len(b.encodedRuns.Buffer) + len(b.versions.encoded.Buffer)
+}
 
 // FinishPayload returns the payload. The next one needs a Reset.
 func (b *PayloadBuilder) FinishPayload() []byte {
 	b.events.PutRaw(b.encodedRuns.Buffer)
-	b.runs.encodeLastRun(&b.events)
-	return b.events.Buffer
+	b.runs.encodeLastRun(&b.events, &b.versions)
+	return b.versions.appendList(b.events.Buffer)
 }
 
 // validateTopicRuns consumes the runs of eventCount events, if there are any. Its errors are *problem.Error.
@@ -109,12 +116,12 @@ func validateTopicRuns(decoder *wire.Decoder, eventCount int) error {
 		if err := run.validate(); err != nil {
 			return err
 		}
-		isRedundant := run.topicPartition == previous.topicPartition && (coveredCount > 0 || run.eventCount == eventCount)
+		isRedundant := run.topicPartition == previous.topicPartition && (coveredCount > 0 || run.eventCount == eventCount && decoder.Len() == 0)
 		if coveredCount, previous = coveredCount+run.eventCount, run; coveredCount > eventCount || isRedundant {
 			decoder.Failf("the topic run that ends at event %d of %d is too long or redundant", coveredCount, eventCount)
 		}
 	}
-	if err := decoder.Finish(); err != nil {
+	if err := decoder.Err(); err != nil {
 		return problem.Convert(err, problem.InvalidRequest)
 	}
 	return nil
@@ -132,8 +139,9 @@ func (a Append) IterateTopicRuns(yield func(topic string, eventCount int) bool) 
 	if skipEvents(decoder, a.EventCount); decoder.Len() == 0 {
 		yield("", a.EventCount)
 	}
-	for decoder.Len() > 0 {
-		if run := decodeTopicRun(decoder); !yield(run.topic, run.eventCount) {
+	for remainingCount := a.EventCount; remainingCount > 0 && decoder.Len() > 0; {
+		run := decodeTopicRun(decoder)
+		if remainingCount -= run.eventCount; !yield(run.topic, run.eventCount) {
 			return
 		}
 	}
@@ -158,9 +166,9 @@ func skipEvents(decoder *wire.Decoder, eventCount int) {
 
 // payloadReader reads the events of a stored append in order.
 type payloadReader struct {
-	events, runs wire.Decoder
-	eventCount   int
-	hasFoundRuns bool
+	events, runs, versions wire.Decoder
+	eventCount             int
+	hasFoundRuns           bool
 	// run counts only the events that are unread.
 	run topicRun
 }
@@ -174,6 +182,10 @@ func (r *payloadReader) readEvent(view *RecordView) error {
 		if r.runs, r.hasFoundRuns = r.events, true; r.eventCount > 1 {
 			skipEvents(&r.runs, r.eventCount-1)
 		}
+		r.versions = findVersionList(r.runs, r.eventCount)
+	}
+	if r.versions.Len() > 0 {
+		view.Version = r.versions.ReadUvarint()
 	}
 	if r.run.eventCount == 0 && r.runs.Len() > 0 {
 		r.run = decodeTopicRun(&r.runs)

@@ -15,7 +15,7 @@ type Selection struct {
 	// Encoded is a concatenation of:
 	//
 	//	offset uvarint | timestamp i64 | request ID bytes | [positionMarker u8 | index uvarint | count uvarint] |
-	//	[extensionMarker u8 | topicPartition | writer bytes] | event
+	//	[extensionMarker u8 | topicPartition | writer bytes] | [versionMarker u8 | version uvarint] | event
 	//
 	// The extension is present if the event has a topic or a writer.
 	// The position is present if the event's append has several events.
@@ -45,6 +45,8 @@ func NewLogPositionAppend(batch Batch) LogPositionAppend {
 const (
 	extensionMarker = 1 << 7
 	positionMarker  = extensionMarker + 1
+	// versionMarker needs wire version 4.
+	versionMarker = extensionMarker + 2
 )
 
 // Add copies record.
@@ -62,6 +64,10 @@ func (s *Selection) Add(record *RecordView) {
 		encoder.PutUint8(extensionMarker)
 		target.encode(&encoder)
 		encoder.PutString(record.Writer)
+	}
+	if record.Version != 0 {
+		encoder.PutUint8(versionMarker)
+		encoder.PutUvarint(record.Version)
 	}
 	if encoder.PutRaw(record.encoded); record.encoded == nil {
 		record.encode(&encoder)
@@ -109,6 +115,28 @@ func (v *RecordView) scanSelected(decoder *wire.Decoder) {
 			decoder.Failf("the event at offset %d has a redundant topic or partition", v.Offset)
 		}
 	}
+	var version uint64
+	if remaining := decoder.GetRemaining(); len(remaining) > 0 && remaining[0] == versionMarker {
+		decoder.ReadUint8()
+		version = decoder.ReadUvarint()
+	}
 	v.scanEvent(decoder)
-	v.Topic, v.ProducerPartition = target.topic, target.partition
+	v.Topic, v.ProducerPartition, v.Version = target.topic, target.partition, version
+}
+
+// OmitVersions returns a selection that clients of wire version 3 can decode. That is s if none of its events has a version.
+func (s *Selection) OmitVersions() *Selection {
+	var view RecordView
+	for decoder := wire.NewDecoder(s.Encoded); decoder.Len() > 0 && view.Version == 0; {
+		view.scanSelected(decoder)
+	}
+	if view.Version == 0 {
+		return s
+	}
+	converted := &Selection{LogPosition: s.LogPosition, LogPositionAppend: s.LogPositionAppend, Encoded: make([]byte, 0, len(s.Encoded))}
+	for decoder := wire.NewDecoder(s.Encoded); decoder.Len() > 0; converted.Add(&view) {
+		view.scanSelected(decoder)
+		view.Version = 0
+	}
+	return converted
 }

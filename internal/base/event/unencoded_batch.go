@@ -23,6 +23,8 @@ type UnencodedBatch struct {
 	FeatureLevel wire.FeatureLevel
 	// The sizes of Appends total at most MaxBatchBytes-BatchHeaderBytes.
 	Appends []Append
+	// StateChanges are those of Appends.
+	StateChanges StateChanges
 	// ControlRecords are an alternative to Appends, with the same bound.
 	ControlRecords []ControlRecord
 	// FindPartitionCount, unless nil, gives the batch a partition summary, and key hashes if it is large. It returns the count of
@@ -53,7 +55,7 @@ func BuildBatch(previous LogPosition, term Term, commitIndex Index, timestamp Ti
 // so consecutive drafts can be encoded in parallel. Payloads that codec does not shrink are
 // stored uncompressed.
 func (d *UnencodedBatch) Encode(codec Codec) DetachedBatch {
-	maxLength, payloadBytes, eventCount := BatchHeaderBytes, 0, 0
+	maxLength, payloadBytes, eventCount := BatchHeaderBytes+len(d.StateChanges.encoder.Buffer), 0, 0
 	for i := range d.Appends {
 		maxLength += d.Appends[i].Size()
 		payloadBytes += len(d.Appends[i].Payload)

@@ -32,6 +32,7 @@ const (
 	Trimmed            Code = "trimmed"
 	Superseded         Code = "superseded"
 	VersionConflict    Code = "version_conflict"
+	Fenced             Code = "fenced"
 	// StaleTicket never reaches a user: the holder of an event.IdempotencyToken retries with a new one.
 	StaleTicket Code = "stale_ticket"
 	// OutcomeUnknown is the only code after which the append attempt may still be stored.

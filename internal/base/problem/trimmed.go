@@ -22,3 +22,19 @@ func GetStartOffset(err error) (startOffset uint64, isTrimmed bool) {
 	_, err = fmt.Sscanf(converted.Detail, trimmedPrefix, &startOffset)
 	return startOffset, err == nil
 }
+
+// trimmedKeyFormat is a whole Detail, and also part of the protocol.
+const trimmedKeyFormat = trimmedPrefix + ", and a trim has removed the key's newest event, which had version %d"
+
+// NewTrimmedKey is NewTrimmed for a read of a versioned key's newest event.
+func NewTrimmedKey(startOffset, version uint64) error {
+	return Errorf(Trimmed, trimmedKeyFormat, startOffset, version)
+}
+
+// GetTrimmedVersion returns the version of the NewTrimmedKey that err came from, also in another process, or 0.
+func GetTrimmedVersion(err error) (version uint64) {
+	if converted, ok := errors.AsType[*Error](err); ok && converted.Code == Trimmed {
+		_, _ = fmt.Sscanf(converted.Detail, trimmedKeyFormat, new(uint64), &version) // Another detail leaves version 0.
+	}
+	return version
+}

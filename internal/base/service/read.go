@@ -38,6 +38,9 @@ type ReadRequest struct {
 	MinEndOffset event.Offset
 	// Filter selects events on the server. Package readfilter applies it and Until; a Reader ignores both.
 	Filter event.Filter
+	// IsLast selects only the newest event of Filter.Key, in Filter.Topic if that is set. It is always a leader read,
+	// and takes no other position or condition. Package readbudget applies it.
+	IsLast bool
 	// OmitsEvents permits a Reader to return only From and the end of the log. Clients cannot send it.
 	OmitsEvents bool
 }
@@ -55,9 +58,19 @@ func (r ReadRequest) Normalize() (ReadRequest, error) {
 	case !r.Until.IsZero() && r.Until.Before(r.Since):
 		return r, problem.Errorf(problem.InvalidRequest, "until is %s, before since at %s; swap them",
 			r.Until.UTC().Format(time.RFC3339Nano), r.Since.UTC().Format(time.RFC3339Nano))
+	case r.IsLast && !r.selectsOnlyKey():
+		return r, problem.Errorf(problem.InvalidRequest, "last reads a key's newest event from the leader; give a key, optionally a topic, and no other filter, position, wait or consistency")
+	case r.IsLast:
+		r.Consistency = ConsistencyLeader
 	}
 	r.Limit, r.Since, r.Until = min(r.Limit, MaxPageEvents), clampTime(r.Since), clampTime(r.Until)
 	return r, r.Filter.Validate()
+}
+
+func (r *ReadRequest) selectsOnlyKey() bool {
+	others := r.Filter
+	others.Key, others.Topic = nil, ""
+	return r.Filter.Key != nil && others.IsZero() && r.From == 0 && r.Since.IsZero() && r.Until.IsZero() && r.Wait == 0 && r.Consistency != ConsistencyFollower
 }
 
 // clampTime keeps UnixNano from overflowing, with which a time in the year 9999 would select old events.

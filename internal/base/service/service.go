@@ -21,6 +21,7 @@ type Backend struct {
 	RequestFinder
 	CursorStore
 	TopicRegistry
+	ConditionStore
 	SettingStore
 	PartitionEndFinder
 	Inspector

@@ -18,6 +18,8 @@ type Topic struct {
 	PartitionCount int    `json:"partition_count"`
 	// FirstOffset is not after the topic's first event. The registry sets it.
 	FirstOffset event.Offset `json:"first_offset"`
+	// IsVersioned means that each event needs a key and an event.Event.Version. It never changes, and needs feature level 4.
+	IsVersioned bool `json:"versioned,omitzero"`
 	// KafkaConfigs is set and read only through the Kafka API. It needs feature level 4.
 	KafkaConfigs string `json:"-"`
 }
@@ -35,7 +37,7 @@ func (t Topic) Normalize() (Topic, error) {
 // All operations are linearizable. event.WholeLogTopic is always registered, with one partition.
 type TopicRegistry interface {
 	// CreateTopic takes a PartitionCount of 0 as DefaultPartitionCount. It succeeds if the topic already
-	// has that count, and returns problem.VersionConflict if it has another.
+	// has that count, and returns problem.VersionConflict if it has another, or another IsVersioned.
 	CreateTopic(ctx context.Context, requested Topic) (registered Topic, isCreated bool, err error)
 	// GetTopic returns problem.NotFound for a topic that is not registered.
 	GetTopic(ctx context.Context, name string) (Topic, error)

@@ -69,6 +69,13 @@ const KindCheckKafkaConsumer transport.Kind = 40
 // KindTrim needs wire version 4, and is answered with KindDocument: service.TrimResult.
 const KindTrim transport.Kind = 44
 
+// The requests about writers need wire version 4.
+const (
+	KindStartWriter  transport.Kind = iota + 52 // KindDocument: service.Writer
+	KindDeleteWriter                            // KindDocument: null
+	KindListWriters                             // KindDocument: []service.Writer
+)
+
 // IsTopicRequest reports whether kind is one of those.
 func IsTopicRequest(kind transport.Kind) bool {
 	return KindCreateTopic <= kind && kind <= KindListTopics

@@ -55,7 +55,7 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 			requestKind >= KindTicket && requestKind <= KindWriteCursor || IsTopicRequest(requestKind) ||
 			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer || requestKind == KindAssignVoter || requestKind == KindTrim ||
 			requestKind == KindListSettings || requestKind == KindSetSetting ||
-			requestKind == KindCheckKafkaConsumer
+			requestKind >= KindStartWriter && requestKind <= KindListWriters || requestKind == KindCheckKafkaConsumer
 	case KindDone:
 		return requestKind == KindAttest || requestKind == KindClusterCommand || requestKind == KindPing
 	}

@@ -18,9 +18,10 @@ import (
 //
 //	correlation ID uvarint | timeout ms uvarint | body
 //
-//	KindAppend  send time ms uvarint | event.Append | [chain.Position]
+//	KindAppend  send time ms uvarint | event.Append | from wire version 4: [0 u64 | conditions bytes] | [chain.Position]
 //	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
-//	            wait ms uvarint | consistency u8 | min end offset uvarint | see encodeReadConditions
+//	            wait ms uvarint | consistency u8 | min end offset uvarint | see encodeReadConditions |
+//	            from wire version 4: [true bool, for the key's last event]
 //	KindTail    from uvarint | see encodeReadConditions
 //	KindFind    request ID bytes | [expected offset plus 1, uvarint]
 //	KindAttest  attestation bytes
@@ -34,7 +35,8 @@ import (
 //	KindSetSetting  name bytes | value bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
 //	KindWriteCursor  see encodeCursorWrite
-//	KindCreateTopic, KindGetTopic  name bytes | partition count uvarint
+//	KindCreateTopic, KindGetTopic  name bytes | partition count uvarint | from wire version 4: [true bool, for a versioned topic]
+//	KindStartWriter, KindDeleteWriter  name bytes
 //	other kinds have an empty body
 type Request struct {
 	Kind transport.Kind
@@ -55,7 +57,7 @@ type Request struct {
 	// ExpectedOffset, unless nil, is the offset in the client's receipt for RequestID.
 	ExpectedOffset *event.Offset
 	Attestation    service.Attestation
-	// Cursor is set for KindWriteCursor, and with only Name for KindGetCursor and KindListCursors.
+	// Cursor is set for KindWriteCursor, and with only Name for KindGetCursor, KindListCursors, KindStartWriter and KindDeleteWriter.
 	Cursor *service.CursorWrite
 	// Topic is set for KindCreateTopic, and with only Name for KindGetTopic.
 	Topic     *service.Topic
@@ -85,19 +87,22 @@ func (r *Request) Encode(buffer []byte) []byte {
 	case KindAppend:
 		encodeDuration(&encoder, r.SendTime.Sub(0))
 		r.Append.Encode(&encoder)
+		encodeConditions(&encoder, r.Append.Conditions)
 		r.ChainPosition.Encode(&encoder)
 	case KindRead:
 		encodeRead(&encoder, &r.Read)
 	case KindTail:
 		encoder.PutUvarint(uint64(r.Read.From))
 		encodeReadConditions(&encoder, &r.Read)
-	case KindGetCursor, KindListCursors:
+	case KindGetCursor, KindListCursors, KindStartWriter, KindDeleteWriter:
 		encoder.PutString(r.Cursor.Name)
 	case KindWriteCursor:
 		encodeCursorWrite(&encoder, r.Cursor)
 	case KindCreateTopic, KindGetTopic:
 		encoder.PutString(r.Topic.Name)
-		encoder.PutUvarint(uint64(r.Topic.PartitionCount))
+		if encoder.PutUvarint(uint64(r.Topic.PartitionCount)); r.Topic.IsVersioned {
+			encoder.PutBool(true)
+		}
 	case KindFind:
 		encoder.PutString(r.RequestID)
 		if r.ExpectedOffset != nil {
@@ -142,6 +147,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		if request.Append, err = event.DecodeAppend(decoder); err == nil {
 			err = event.CheckUnreserved(request.Append.RequestID)
 		}
+		request.Append.Conditions = decodeConditions(decoder)
 		request.ChainPosition = chain.DecodePosition(decoder)
 	case KindRead:
 		request.Read, err = decodeRead(decoder).Normalize()
@@ -149,12 +155,15 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		request.Read.From = event.Offset(decoder.ReadUvarint())
 		decodeReadConditions(decoder, &request.Read)
 		err = request.Read.Filter.Validate()
-	case KindGetCursor, KindListCursors:
+	case KindGetCursor, KindListCursors, KindStartWriter, KindDeleteWriter:
 		request.Cursor = &service.CursorWrite{Name: decoder.ReadString()}
 	case KindWriteCursor:
 		request.Cursor = decodeCursorWrite(decoder)
 	case KindCreateTopic, KindGetTopic:
 		request.Topic = &service.Topic{Name: decoder.ReadString(), PartitionCount: int(min(decoder.ReadUvarint(), math.MaxInt32))}
+		if request.Topic.IsVersioned = decoder.Len() > 0; request.Topic.IsVersioned && !decoder.ReadBool() {
+			decoder.Failf("the topic states that it is not versioned; omit that")
+		}
 	case KindFind:
 		request.RequestID, request.ExpectedOffset = decoder.ReadString(), decodeExpectedOffset(decoder)
 		err = event.ValidateRequestID("request ID", request.RequestID)
@@ -180,7 +189,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q. To replace a voter, use `quorlog voters assign`",
 				request.Attestation, service.AttestNotRestored)
 		}
-	case KindListTopics, KindListSettings, KindStatus, KindMembers, KindPing, KindElections, KindElectionEvents:
+	case KindListTopics, KindListWriters, KindListSettings, KindStatus, KindMembers, KindPing, KindElections, KindElectionEvents:
 	default:
 		decoder.Failf("frame kind %d is not a request", frame.Kind)
 	}
@@ -236,7 +245,9 @@ func encodeRead(encoder *wire.Encoder, request *service.ReadRequest) {
 	encodeDuration(encoder, request.Wait)
 	encoder.PutUint8(uint8(request.Consistency))
 	encoder.PutUvarint(uint64(request.MinEndOffset))
-	encodeReadConditions(encoder, request)
+	if encodeReadConditions(encoder, request); request.IsLast {
+		encoder.PutBool(true)
+	}
 }
 
 func decodeRead(decoder *wire.Decoder) (request service.ReadRequest) {
@@ -247,6 +258,9 @@ func decodeRead(decoder *wire.Decoder) (request service.ReadRequest) {
 	request.Consistency = service.Consistency(decoder.ReadUint8())
 	request.MinEndOffset = event.Offset(decoder.ReadUvarint())
 	decodeReadConditions(decoder, &request)
+	if request.IsLast = decoder.Len() > 0; request.IsLast && !decoder.ReadBool() {
+		decoder.Failf("the read states that it is not for the last event; omit that")
+	}
 	return request
 }
 

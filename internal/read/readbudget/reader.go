@@ -64,6 +64,9 @@ func (r *Reader) Read(ctx context.Context, request service.ReadRequest) (service
 	if err := r.authorizeFilter(ctx, request.Filter); err != nil {
 		return service.Page{}, err
 	}
+	if request.IsLast {
+		return r.readLastEvent(ctx, request)
+	}
 	return r.readPage(ctx, request)
 }
 

@@ -77,8 +77,8 @@ func Tail(ctx context.Context, reader service.Reader, request service.ReadReques
 	})
 }
 
-// maxPrefixBytes bounds the offset, timestamp, request ID, append position, topic, partition and writer that each selected event repeats.
-const maxPrefixBytes = 48 + event.MaxRequestIDBytes + event.MaxTopicBytes + event.MaxWriterBytes
+// maxPrefixBytes bounds the offset, timestamp, request ID, append position, topic, partition, writer and version that each selected event repeats.
+const maxPrefixBytes = 57 + event.MaxRequestIDBytes + event.MaxTopicBytes + event.MaxWriterBytes
 
 // BoundSelectionBytes returns an upper bound on the length of a selection that has at most
 // previousBytes, after events of source are added to it.

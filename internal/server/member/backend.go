@@ -10,6 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/state/conditionstore"
 	"github.com/quorlog/quorlog/internal/state/cursor"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/state/setting"
@@ -30,12 +31,13 @@ func (h *Host) newBackend(role Role) (_ service.Backend, runQuotas func(context.
 		backend.Inspector = cursorInspector{Inspector: adapter, addCursorStatus: role.AddCursorStatus}
 	}
 	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
+	backend.ConditionStore = conditionstore.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.SettingStore = setting.Store{State: h.State, Role: h.Config.Role, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.PartitionEndFinder = logstate.EndFinder{Uplink: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	cursors := cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.CursorStore = cursor.PartitionLagStore{Store: cursors, Ends: backend.PartitionEndFinder}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
-	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, Topics: backend.TopicRegistry}
+	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, Topics: backend.TopicRegistry, Versions: backend.ConditionStore}
 	backend.ReadSupport.AdvanceLogTime = (&logstate.TimeAdvancer{State: h.State}).AdvanceLogTime
 	backend.Authenticator = h.Identity.Authenticator
 	backend.HTTPConnections, backend.KafkaConnections = h.clientCounters.http, h.clientCounters.kafka

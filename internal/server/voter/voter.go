@@ -203,6 +203,7 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 	c.log = host.NewFeed(c.tieredLog, image.Committed)
 	c.wallClocks = newWallClocks(c.getName, c.voterCount, c.self, config.ReadWallClock)
 	hasFewThreads := budget.GetThreadLimit() < ampleThreadCount
+	c.state = c.tieredLog.openState()
 	c.pipeline, err = sequencing.New(sequencing.Config{
 		MaxPendingBytes: int(config.Memory.PendingBytes), DigestBytes: config.Memory.DigestBytes, HasFewThreads: hasFewThreads,
 		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
@@ -210,12 +211,12 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		IndexArchive: c.tieredLog.newIndexReader(),
 		Log:          c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		EstimateLatestTime: c.wallClocks.estimateLatestTime,
-		FindPartitionCount: func(topic string) int { return c.state.FindPartitionCount(topic) },
+		FindPartitionCount: c.state.FindPartitionCount,
+		State:              c.state,
 		FindKafkaEpoch:     c.findKafkaEpoch,
 		ConfirmCommit:      leaderService{consensus: c}.ConfirmCommit,
 		GetAppendRefusal:   c.tieredLog.getAppendRefusal,
 	})
-	c.state = c.tieredLog.openState()
 	c.tieredLog.openCheckpointer()
 	c.features = newFeatureLevel(c, image.Committed.Index)
 	c.watcher = leaderprobe.New(leaderprobe.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})

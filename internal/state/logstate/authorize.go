@@ -27,7 +27,7 @@ func AuthorizeCall(role service.Role, request []byte) error {
 	}
 	// Members cache topics for ever, so none may change or delete one.
 	isTopicCreation := strings.HasPrefix(record.Key, TopicPrefix) && record.Condition == event.StateCondition{Key: record.Key}
-	if !isTopicCreation && !strings.HasPrefix(record.Key, CursorPrefix) && !strings.HasPrefix(record.Key, KafkaPrefix) {
+	if !isTopicCreation && !strings.HasPrefix(record.Key, CursorPrefix) && !strings.HasPrefix(record.Key, KafkaPrefix) && !strings.HasPrefix(record.Key, WriterPrefix) {
 		return problem.Errorf(problem.Forbidden, "only a voter may write the key %.100q, and the caller is a %s", record.Key, role)
 	}
 	return nil

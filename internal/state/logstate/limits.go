@@ -16,9 +16,10 @@ const (
 	TokenPrefix   = "token/"
 	// TopicPrefix needs feature level 2.
 	TopicPrefix = "topic/"
-	// VoterPrefix and SettingPrefix need feature level 4.
+	// VoterPrefix, SettingPrefix and WriterPrefix need feature level 4.
 	VoterPrefix   = "voter/"
 	SettingPrefix = "setting/"
+	WriterPrefix  = "writer/"
 )
 
 // KafkaGroupPrefix and a name form a key that exists while that Kafka group may have consumers.
@@ -55,7 +56,7 @@ const (
 	entryOverheadBytes = 16
 )
 
-var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaGroupPrefix, KafkaPrefix, TokenPrefix, TopicPrefix, VoterPrefix, SettingPrefix}
+var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaGroupPrefix, KafkaPrefix, TokenPrefix, TopicPrefix, VoterPrefix, SettingPrefix, WriterPrefix}
 
 // findNamespace returns the index of key's first prefix in namespaces, or -1.
 func findNamespace(key string) int {

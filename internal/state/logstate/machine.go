@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,8 +20,10 @@ import (
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
-// Machine is the state at one log position of the log. It is not safe for concurrent use.
+// Machine is the state at one log position of the log. Only its ConditionView is safe for concurrent use.
 type Machine struct {
+	// viewMutex excludes the reads of a ConditionView during Apply.
+	viewMutex   sync.RWMutex
 	logPosition event.LogPosition
 	entries     map[string]service.StateEntry
 	usages      [len(namespaces)]usage
@@ -38,6 +41,7 @@ type Machine struct {
 	featureLevel wire.FeatureLevel
 	// topicEnds has the names of topics as its keys. It is empty below feature level 4.
 	topicEnds map[string]*topicEnds
+	versions  versionTables
 	// trim is the decoded entry of TrimKey.
 	trim Trim
 	// summary is reusable memory for Apply.
@@ -96,6 +100,12 @@ func (m *Machine) Apply(batch event.Batch) error {
 	if err := m.summary.Decode(batch); err != nil {
 		return err
 	}
+	versionChanges, cursorMoves, err := batch.DecodeStateChanges(nil, nil)
+	if err != nil {
+		return err
+	}
+	m.viewMutex.Lock()
+	defer m.viewMutex.Unlock()
 	previousLevel := m.featureLevel
 	m.logPosition, m.featureLevel = batch.LogPosition(), max(m.featureLevel, batch.FeatureLevel())
 	if previousLevel < wire.FeatureLevel4 && m.featureLevel >= wire.FeatureLevel4 {
@@ -104,6 +114,7 @@ func (m *Machine) Apply(batch event.Batch) error {
 	}
 	m.registerTopics(batch)
 	m.countEvents(batch)
+	m.applyStateChanges(versionChanges, cursorMoves)
 	for _, record := range records {
 		if !m.IsDecided(record.Ticket) && validateWrite(record.StateWrite) == nil {
 			m.results.add(record.Ticket.Nonce, result{verdict: m.applyRecord(record), index: m.logPosition.Index})
@@ -137,6 +148,7 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		m.applyTrim()
 	case !exists:
 		m.startCountingCreated(record.Key)
+		m.addVersionTable(record.Key)
 	case record.Value == nil && strings.HasPrefix(record.Key, TopicPrefix):
 		delete(m.topicEnds, strings.TrimPrefix(record.Key, TopicPrefix))
 	}

@@ -66,6 +66,8 @@ func (m *Machine) getQuota(namespace int) usage {
 		return usage{keyCount: MaxSettingKeys, byteCount: MaxSettingBytes}
 	case prefix == TopicPrefix:
 		return usage{MaxTopicKeys, MaxTopicBytes}
+	case prefix == WriterPrefix && m.featureLevel < wire.FeatureLevel4:
+		return usage{}
 	case m.featureLevel < wire.FeatureLevel2:
 	case prefix == CursorPrefix:
 		return usage{MaxCursorKeys, MaxCursorBytes}

@@ -22,6 +22,9 @@ const (
 	// what a restart replays. Each batch counts batchOverheadBytes more than its length.
 	checkpointReplayBytes = 256 << 20
 	batchOverheadBytes    = 4 << 10
+	// A large state lengthens that to replayBytesPerStateByte times its size, up to maxCheckpointInterval.
+	replayBytesPerStateByte = 16
+	maxCheckpointInterval   = 16 * checkpointReplayBytes
 	// maxReplayBatches is the lag from which the leader's snapshot is cheaper than the log.
 	maxReplayBatches = 4096
 )
@@ -61,6 +64,8 @@ type Replica struct {
 	partitionCounts sync.Map
 	// trim is that of machine.
 	trim atomic.Pointer[Trim]
+	// conditionView is that of machine, or nil.
+	conditionView atomic.Pointer[ConditionView]
 
 	mutex   sync.Mutex
 	machine *Machine
@@ -145,7 +150,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	})
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, maintenanceInterval) {
 		r.fetchSnapshotIfBehind(ctx)
-		r.writeCheckpointIfDue(checkpointReplayBytes)
+		r.writeCheckpointIfDue(r.getCheckpointInterval())
 	}
 	group.Wait()
 	r.writeCheckpointIfDue(1)
@@ -180,13 +185,16 @@ func (r *Replica) applyBatches(machine *Machine, batches []event.Batch) (isIntac
 	defer r.publishTrimLocked()
 	for i := 0; i < len(batches) && machine == r.machine; i++ {
 		if batches[i].FeatureLevel() > machine.FeatureLevel() {
-			r.replayBytes += checkpointReplayBytes // An older binary checks the checkpoint, and not the whole log.
+			r.replayBytes += maxCheckpointInterval // An older binary checks the checkpoint, and not the whole log.
 		}
 		if err := machine.Apply(batches[i]); err != nil {
 			r.discardStateLocked(err)
 			return false
 		}
 		r.replayBytes += len(batches[i]) + batchOverheadBytes
+	}
+	if len(batches) > 0 && machine == r.machine {
+		r.conditionView.Store(machine.GetConditionView())
 	}
 	return true
 }
@@ -197,8 +205,9 @@ func (r *Replica) discardStateLocked(cause error) {
 }
 
 func (r *Replica) replaceMachineLocked(machine *Machine) {
-	r.machine, r.replayBytes = machine, r.replayBytes+checkpointReplayBytes
+	r.machine, r.replayBytes = machine, r.replayBytes+maxCheckpointInterval
 	r.partitionCounts.Clear()
+	r.conditionView.Store(nil)
 	r.publishTrimLocked()
 	r.cancelRead()
 }
@@ -227,7 +236,14 @@ func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
 	defer r.mutex.Unlock()
 	if fetched.LogPosition().Index > r.machine.LogPosition().Index {
 		r.replaceMachineLocked(fetched)
+		r.conditionView.Store(fetched.GetConditionView())
 	}
+}
+
+func (r *Replica) getCheckpointInterval() (replayBytes int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return min(max(checkpointReplayBytes, replayBytesPerStateByte*r.machine.versions.byteCount), maxCheckpointInterval)
 }
 
 func (r *Replica) writeCheckpointIfDue(minReplayBytes int) {
@@ -257,5 +273,5 @@ func (r *Replica) ReadCheckpoint() (*Machine, error) {
 func (r *Replica) RequestCheckpoint() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.replayBytes = max(r.replayBytes, checkpointReplayBytes)
+	r.replayBytes = max(r.replayBytes, maxCheckpointInterval)
 }

@@ -29,6 +29,8 @@ import (
 //	                                        log end uvarint | log start uvarint | topic ends... (wire version 4)
 //	operationReserve u8 | key bytes | nonce u64 | duration ns uvarint
 //	                                        empty (feature level 4)
+//	operationGetKeyVersion u8 | topic bytes | key bytes
+//	                                        version uvarint | offset uvarint, or empty unless the topic is versioned (feature level 4)
 const (
 	operationWrite uint8 = iota + 1
 	operationGet
@@ -41,6 +43,7 @@ const (
 	operationFindPartitionEnds
 	operationListMedium
 	operationReserve
+	operationGetKeyVersion
 )
 
 // listOperations has the operation for each budget.ListClass.MaxListBytes.
@@ -65,6 +68,8 @@ func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
 	switch decoder := wire.NewDecoder(request); decoder.ReadUint8() {
 	case operationSnapshotPart:
 		return s.Replica.snapshotSource.servePart(decoder)
+	case operationGetKeyVersion:
+		return s.serveKeyVersion(ctx, decoder)
 	case operationReserve:
 		return s.serveReservation(ctx, decoder)
 	case operationFindPartitionEnds:

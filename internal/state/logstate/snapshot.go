@@ -10,7 +10,8 @@ import (
 // Its version is the feature level, so a voter whose binary is too old for that refuses to start.
 //
 //	version u8 | log position | 256 deletion indexes uvarint | entries | evicted index uvarint |
-//	result count uvarint | (nonce u64, verdict u8, index uvarint)... in log order | topic ends..., from level 4
+//	result count uvarint | (nonce u64, verdict u8, index uvarint)... in log order | topic ends..., from level 4 |
+//	keyversion.Table... for each versioned topic, sorted by name
 func (m *Machine) Encode() []byte {
 	var encoder wire.Encoder
 	encoder.PutUint8(uint8(m.featureLevel))
@@ -28,6 +29,7 @@ func (m *Machine) Encode() []byte {
 		encoder.PutUvarint(uint64(stored.index))
 	}
 	m.encodeAllTopicEnds(&encoder)
+	m.encodeVersionTables(&encoder)
 	return encoder.Buffer
 }
 
@@ -58,6 +60,7 @@ func Decode(snapshot []byte) (*Machine, error) {
 	}
 	m.trim = FindTrim(m.entries[TrimKey])
 	m.decodeAllTopicEnds(decoder)
+	m.decodeVersionTables(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}

@@ -11,13 +11,16 @@ import (
 
 // EncodeTopic returns the value of the topic's key:
 //
-//	partition count uvarint | first offset uvarint | [Kafka configs bytes]
+//	partition count uvarint | first offset uvarint | [Kafka configs bytes | [true bool, for a versioned topic]]
 func EncodeTopic(topic service.Topic) []byte {
 	var encoder wire.Encoder
 	encoder.PutUvarint(uint64(topic.PartitionCount))
 	encoder.PutUvarint(uint64(topic.FirstOffset))
-	if topic.KafkaConfigs != "" {
+	if topic.KafkaConfigs != "" || topic.IsVersioned {
 		encoder.PutString(topic.KafkaConfigs)
+	}
+	if topic.IsVersioned {
+		encoder.PutBool(true)
 	}
 	return encoder.Buffer
 }
@@ -32,8 +35,8 @@ func DecodeTopic(entry service.StateEntry) (service.Topic, error) {
 	decoded := service.Topic{Name: strings.TrimPrefix(entry.Key, TopicPrefix), PartitionCount: int(count), FirstOffset: firstOffset}
 	if decoder.Len() > 0 {
 		decoded.KafkaConfigs = decoder.ReadString()
-		if decoded.KafkaConfigs == "" {
-			decoder.Failf("the Kafka configuration is present but empty")
+		if decoded.IsVersioned = decoder.Len() > 0; decoded.IsVersioned && !decoder.ReadBool() || !decoded.IsVersioned && decoded.KafkaConfigs == "" {
+			decoder.Failf("an optional field is present and has its default value")
 		}
 	}
 	if err := decoder.Finish(); err != nil {

@@ -103,7 +103,7 @@ func (m *Machine) ListPassedCursors(startOffset event.Offset) (passed []service.
 			continue
 		}
 		_, topic, partition := ParseCursorName(name)
-		ends, nextOffset := m.GetTopicEnds(topic), decodeCursorOffset(entry.Value)
+		ends, nextOffset := m.GetTopicEnds(topic), decodeCursorValue(entry).NextOffset
 		if len(ends.Partitions) > 0 && int(partition) >= len(ends.Partitions) {
 			ends = m.GetTopicEnds(event.WholeLogTopic)
 		}
@@ -125,14 +125,6 @@ func (m *Machine) getCursorStart(topic string, ends service.TopicEnds, partition
 		return 0
 	}
 	return startOffset
-}
-
-// decodeCursorOffset reads the fields that all versions of package cursor's values start with.
-func decodeCursorOffset(stored []byte) event.Offset {
-	value, _ := Detach(stored)
-	decoder := wire.NewDecoder(value)
-	decoder.ReadUint8()
-	return event.Offset(decoder.ReadUvarint())
 }
 
 // IsCursorNamed reports whether names has the cursor, or its Kafka group.

@@ -4,9 +4,11 @@ package setting
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
 // LeaderZones names the setting whose value SplitZones reads.
@@ -26,6 +28,7 @@ var definitions = []definition{
 	{LeaderZones, "", "The zones for the leader, in order of preference and separated by commas. Empty for any zone.", normalizeZones},
 	{Retention, retentionOff, "The age from which events are removed for good, such as 2557d, or off.", normalizeRetention},
 	{TrimGracePeriod, "7d", "How long the archive keeps the events that a trim has removed, and replaced checkpoints.", normalizePeriod},
+	{logstate.VersionLimitSetting, strconv.Itoa(logstate.DefaultVersionLimitMiB), "The size in MiB from which versioned topics refuse new keys. Each voter keeps all keys in memory.", normalizeVersionLimit},
 }
 
 // SplitZones returns the zones in a canonical value of LeaderZones.
@@ -51,4 +54,12 @@ func normalizeZones(value string) (string, error) {
 		zones = append(zones, zone)
 	}
 	return strings.Join(zones, ","), nil
+}
+
+func normalizeVersionLimit(value string) (string, error) {
+	mebibytes, err := strconv.Atoi(value)
+	if err != nil || mebibytes < 1 || mebibytes > logstate.MaxVersionLimitMiB {
+		return "", fmt.Errorf("%.100q is not an integer from 1 to %d", value, logstate.MaxVersionLimitMiB)
+	}
+	return strconv.Itoa(mebibytes), nil
 }

@@ -89,6 +89,8 @@ func (r *Registry) CreateTopic(ctx context.Context, requested service.Topic) (re
 	if err == nil && registered.PartitionCount != requested.PartitionCount {
 		err = problem.Errorf(problem.VersionConflict, "topic %q already has a partition count of %d, and a change to %d would move keys between partitions; use that count or another name",
 			requested.Name, registered.PartitionCount, requested.PartitionCount)
+	} else if err == nil && registered.IsVersioned != requested.IsVersioned {
+		err = problem.Errorf(problem.VersionConflict, "topic %q already exists with versioned=%t, which never changes; use another name", requested.Name, registered.IsVersioned)
 	}
 	return registered, isCreated, err
 }
@@ -129,9 +131,9 @@ func (r *Registry) insertTopic(ctx context.Context, inserted service.Topic, maxT
 	if r.getFeatureLevel() < wire.FeatureLevel2 {
 		return service.Topic{}, event.ErrTopicsUnsupported
 	}
-	if inserted.KafkaConfigs != "" && r.getFeatureLevel() < wire.FeatureLevel4 {
+	if (inserted.KafkaConfigs != "" || inserted.IsVersioned) && r.getFeatureLevel() < wire.FeatureLevel4 {
 		return service.Topic{}, problem.Errorf(problem.InvalidRequest,
-			"a topic with configs other than the defaults needs feature level 4; upgrade the members that `quorlog status` names")
+			"a topic that is versioned or has configs other than the defaults needs feature level 4; upgrade the members that `quorlog status` names")
 	}
 	switch entries, err := r.state.ListState(ctx, logstate.TopicPrefix); {
 	case err != nil:

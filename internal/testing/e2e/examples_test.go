@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/quorlog/quorlog/client"
 )
 
 func TestExamples(t *testing.T) {
@@ -14,7 +17,8 @@ func TestExamples(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", directory, "../../../examples/...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	address := startCluster(t).GetMember("gateway-1").Address
+	cluster := startCluster(t)
+	address := cluster.GetMember("gateway-1").Address
 	backlog, err := os.ReadFile("../../../examples/depot/backlog.jsonl")
 	requireNoError(t, err)
 	for _, run := range []struct{ addedScans, summary, charges string }{
@@ -31,5 +35,52 @@ func TestExamples(t *testing.T) {
 		if billing.waitForExit(0, ""); billing.readOutput() != run.charges {
 			t.Fatalf("billing printed %q, expected %q", billing.readOutput(), run.charges)
 		}
+	}
+	cluster.requireSingleRefunds([]string{filepath.Join(directory, "refund"), "-servers", address})
+}
+
+// requireSingleRefunds kills instances of the example while they work, and replaces one that is paused.
+func (c testCluster) requireSingleRefunds(command []string) {
+	const paymentCount, claimsPerRound, roundCount = 100, 40, 5
+	t, connected := c.t, connectToMember(c.t, c.GetMember("gateway-1"))
+	c.runCommand("topics", "create", versionedTopic, "--versioned")
+	appendEvents := func(requestID string, from, end int, buildEvent func(key []byte) client.Event) {
+		var events []client.Event
+		for number := from; number < end; number++ {
+			events = append(events, buildEvent(fmt.Append(nil, "DE-", number%paymentCount)))
+		}
+		_, err := connected.Append(newWaitContext(t), requestID, events...)
+		requireNoError(t, err)
+	}
+	appendEvents("payments", 0, paymentCount, func(key []byte) client.Event {
+		return client.Event{Topic: versionedTopic, Key: key, Version: 1, Data: []byte("paid")}
+	})
+	var paused *testProcess
+	for round := range roundCount {
+		appendEvents(fmt.Sprint("claims-", round), round*claimsPerRound, (round+1)*claimsPerRound, func(key []byte) client.Event { return client.Event{Topic: "claims", Key: key} })
+		worker := startProcess(t, command)
+		worker.waitForOutput("the claim for")
+		if round < roundCount-2 {
+			worker.sendSignal(syscall.SIGKILL)
+		} else if paused == nil {
+			paused = worker
+			paused.sendSignal(syscall.SIGSTOP)
+		}
+	}
+	paused.sendSignal(syscall.SIGCONT)
+	paused.waitForExit(0, "a newer instance has taken over")
+	counts := map[string]int{}
+	waitUntil(t, func() error {
+		clear(counts)
+		for _, record := range readLog(t, c.GetMember("gateway-1")) {
+			counts[string(record.Data)]++
+		}
+		if decidedCount := counts["accepted"] + counts["rejected"]; decidedCount < roundCount*claimsPerRound {
+			return fmt.Errorf("%d claims are decided", decidedCount)
+		}
+		return nil
+	})
+	if counts["refunded"] != paymentCount || counts["accepted"] != paymentCount || counts["rejected"] != roundCount*claimsPerRound-paymentCount {
+		t.Fatalf("the log has %d refunds, %d accepted and %d rejected claims for %d payments", counts["refunded"], counts["accepted"], counts["rejected"], paymentCount)
 	}
 }

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -16,7 +17,17 @@ func TestReleasedClientsReadEveryEventAndCheckTheHistory(t *testing.T) {
 	config := planCluster(t, localcluster.Config{VoterCount: 3, GatewayCount: 1, IsSecure: true})
 	c := startMixedCluster(t, config, buildReleasedBinary(t), func(localcluster.Member) bool { return false })
 	c.requireReleasedReadersGetTopics()
+	c.requireReleasedClientsFollowVersionedTopics()
 	c.requireReleasedTailDetectsARollback()
+}
+
+func (c mixedCluster) requireReleasedClientsFollowVersionedTopics() {
+	c.runCommand("topics", "create", "ledger", "--versioned")
+	c.runCommand("append", "--topic", "ledger", "--key", "p1", "--expected-version", "0", "--fence", strings.TrimSpace(c.runCommand("writers", "start", "billing")), "versioned event")
+	c.startReleasedCommand("append", "--topic", "ledger", "--key", "p1", "bypass").waitForExit(1, `topic "ledger" is versioned`)
+	for _, filter := range [][]string{nil, {"--topic", "ledger"}, {"--key", "p1"}} {
+		c.startReleasedCommand(append([]string{"read"}, filter...)...).waitForExit(0, "versioned event")
+	}
 }
 
 // requireReleasedReadersGetTopics restarts all members, so that the tails verify their history on a new connection.

@@ -10,7 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
-// violation is the panic value of a failed check. A safety check's text starts with the promise, P1 to P5.
+// violation is the panic value of a failed check. A safety check's text starts with the promise, P1 to P6.
 type violation struct{ error }
 
 // checker observes every process and disk, and records the committed history.
@@ -28,6 +28,7 @@ type checker struct {
 	appends     map[appendKey]*appendRecord
 	state       stateTrace
 	assignments assignmentTrace
+	conditions  conditionModel
 	// topics are those of the events in log, sorted by name.
 	topics []service.Topic
 }
@@ -42,7 +43,8 @@ func newChecker(c *cluster) checker {
 	return checker{
 		cluster: c, leaders: map[event.Term]string{}, votes: map[voteKey]raft.VoterID{},
 		stored: map[string]event.DirectoryEntry{}, appends: map[appendKey]*appendRecord{},
-		state: stateTrace{machine: logstate.NewMachine(event.LogPosition{})},
+		state:      stateTrace{machine: logstate.NewMachine(event.LogPosition{})},
+		conditions: conditionModel{versionedTopics: map[string]bool{}, versions: map[ledgerKey]service.KeyVersion{}},
 	}
 }
 
@@ -101,6 +103,7 @@ func (k *checker) observeCommit(v *voter, batches []event.Batch) {
 			k.recordAppends(batch)
 			k.recordEvents(batch)
 			k.recordStateWrites(batch)
+			k.recordConditions(batch)
 			k.recordAssignments(batch)
 			k.checkDurability()
 		}

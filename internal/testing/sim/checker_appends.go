@@ -15,8 +15,9 @@ type appendKey struct {
 }
 
 type appendRecord struct {
-	after   string
-	payload []byte
+	after      string
+	payload    []byte
+	conditions event.EncodedConditions
 	// unrefusedWriters has the writer of each attempt that may have stored the append.
 	unrefusedWriters []string
 	storedWriter     string
@@ -26,11 +27,13 @@ type appendRecord struct {
 func (k *checker) observeAttempt(request event.Append) outcomeCallback {
 	key := appendKey{requestID: request.RequestID, contentHash: request.HashContent()}
 	if k.appends[key] == nil {
-		k.appends[key] = &appendRecord{after: request.After, payload: request.Payload}
+		k.appends[key] = &appendRecord{after: request.After, payload: request.Payload, conditions: request.Conditions}
 	}
 	record := k.appends[key]
 	record.unrefusedWriters = append(record.unrefusedWriters, request.Writer)
+	checkFailure := k.observeConditions(request)
 	return func(outcome forward.Outcome) {
+		checkFailure(outcome.Problem)
 		entry, exists := k.stored[request.RequestID]
 		isStored := exists && entry.ContentHash == key.contentHash
 		switch {

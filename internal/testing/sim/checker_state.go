@@ -42,7 +42,7 @@ func (k *checker) observeStateWrite(record event.ControlRecord) outcomeCallback 
 func (k *checker) recordStateWrites(batch event.Batch) {
 	k.requireSuccess(k.state.machine.Apply(batch))
 	for _, entry := range k.state.machine.List(logstate.CursorPrefix) {
-		if entry.Version != batch.Index() {
+		if entry.Version != batch.Index() || entry.Key == logstate.CursorPrefix+movedCursor {
 			continue
 		}
 		index := slices.IndexFunc(k.state.writes, func(write *stateWriteRecord) bool { return bytes.Equal(write.Value, entry.Value) })

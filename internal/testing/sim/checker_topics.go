@@ -12,7 +12,7 @@ import (
 // recordTopic takes the topic of a decoded event, and so does not rely on the list of topics in batch.
 func (k *checker) recordTopic(name string, batch event.Batch) {
 	index, exists := slices.BinarySearchFunc(k.topics, name, func(topic service.Topic, name string) int { return strings.Compare(topic.Name, name) })
-	if name != "" && !exists {
+	if name != "" && !exists && !strings.HasPrefix(name, ledgerPrefix) {
 		k.topics = slices.Insert(k.topics, index, service.Topic{Name: name, PartitionCount: service.DefaultPartitionCount, FirstOffset: batch.FirstOffset()})
 	}
 }
@@ -23,7 +23,9 @@ func (k *checker) checkTopicRegistry(v *voter) {
 	for _, entry := range v.state.machine.List(logstate.TopicPrefix) {
 		topic, err := logstate.DecodeTopic(entry)
 		k.requireSuccess(err)
-		registered = append(registered, topic)
+		if !strings.HasPrefix(topic.Name, ledgerPrefix) {
+			registered = append(registered, topic)
+		}
 	}
 	endOffset := v.state.machine.LogPosition().EndOffset
 	expected := slices.DeleteFunc(slices.Clone(k.topics), func(topic service.Topic) bool { return topic.FirstOffset >= endOffset })

@@ -35,6 +35,8 @@ type settings struct {
 	// hasPromptIndex indexes each batch as it commits. Otherwise the index lags far more than the server's.
 	hasPromptIndex bool
 	// hasLocalClients sends a part of the appends to the voters' own APIs.
+	// hasConditions adds versioned topics, a fenced writer and cursor moves, and makes leaders confirm their refusals.
+	hasConditions   bool
 	hasLocalClients bool
 	// replacesPausedLeader is the switch of node.Consensus.
 	replacesPausedLeader bool

@@ -7,9 +7,12 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/server/voter/node"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/write/block"
+	"github.com/quorlog/quorlog/internal/write/condition"
 	"github.com/quorlog/quorlog/internal/write/forward"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
@@ -48,6 +51,9 @@ func (v *voter) openIndex() {
 	v.intake = &intake{voter: v, index: index}
 	v.intake.blocks.FindAuthenticator = c.findAuthenticator
 	v.intake.sequencing, v.intake.stepTimer = node.NewSequencing(v.intake, c.sequencerLimits), v.newTimer(v.intake.runStep)
+	if c.hasConditions {
+		v.intake.sequencing.GetConditionView = func() *logstate.ConditionView { return v.state.machine.GetConditionView() }
+	}
 }
 
 // updateIndex lags behind the commit index by a random amount, as the indexing goroutine does.
@@ -105,6 +111,9 @@ func (in *intake) runStep() {
 func (in *intake) StartTerm(logPosition event.LogPosition) {
 	in.logPosition, in.rejectedCount, in.proposalTimes = logPosition, 0, nil
 	in.index.CheckLeaderLogPosition(logPosition)
+	if in.voter.cluster.hasConditions {
+		in.voter.state.queue.RequestFeatureLevel(logPosition.Term, wire.FeatureLevel4)
+	}
 }
 
 func (in *intake) StartProposal(draft *event.UnencodedBatch) {
@@ -145,7 +154,15 @@ func (in *intake) StartLookup(lookup node.Lookup) error {
 	return nil
 }
 
-func (in *intake) StartDelivery(replies sequencer.Replies) { replies.Deliver(in.voter.getTime()) }
+func (in *intake) StartDelivery(replies sequencer.Replies) {
+	if in.voter.cluster.hasConditions {
+		var unconfirmed sequencer.Replies
+		if replies, unconfirmed = replies.SplitUnconfirmed(); len(unconfirmed) > 0 {
+			in.deliverAfterConfirmation(unconfirmed)
+		}
+	}
+	replies.Deliver(in.voter.getTime())
+}
 
 func (in *intake) BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.UnencodedBatch {
 	return current.NextControlBatch(&in.voter.state.queue, timestamp)
@@ -202,6 +219,7 @@ func (v *voter) serveBlock(received *block.Block, sender block.Sender) {
 	for i := range requests {
 		request := &requests[i]
 		request.ContentDigest, request.AbsentBefore = dedup.ComputeDigest(request.Append.Payload), in.index.Probe(request.Append.RequestID)
+		request.Exemption = condition.FindExemption(&request.Append, v.state.machine.GetConditionView())
 	}
 	in.queued.Blocks = append(in.queued.Blocks, requests)
 	in.scheduleStep()

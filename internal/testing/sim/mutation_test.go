@@ -63,6 +63,7 @@ func TestPlantedBugs(t *testing.T) {
 	})
 	checkPlantedGroupBugs(t)
 	checkPlantedBlockBugs(t)
+	checkPlantedConditionBugs(t)
 	checkPlantedRestoreBugs(t)
 	checkPlantedTrimBugs(t)
 	for _, bug := range plantedDriverBugs {

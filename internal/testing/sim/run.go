@@ -19,6 +19,8 @@ const (
 	healingTimeout = 30 * time.Second
 	// From firstArchiveSeed on, voters remove archived segments and start from checkpoints.
 	firstArchiveSeed = 1_000_000_000
+	// From firstConditionSeed on, appends have conditions, and only odd seeds an archive.
+	firstConditionSeed = 2_000_000_000
 )
 
 // Result describes a run. Equal seeds give equal results.
@@ -30,6 +32,8 @@ type Result struct {
 	// AssignmentCount counts the assignments that took a slot from its owner.
 	AssignmentCount int
 	Remedy          Remedy
+	// StoredConditionCount and FailedConditionCount count the conditional appends that were stored, and the conflicts.
+	StoredConditionCount, FailedConditionCount int
 }
 
 // RunSeed simulates one cluster under faults, heals it, and requires progress. It returns the
@@ -37,7 +41,7 @@ type Result struct {
 func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	c := newCluster(random, drawSettings(random), trace)
-	if seed%4 == 0 {
+	if c.hasConditions = seed >= firstConditionSeed; seed%4 == 0 && !c.hasConditions {
 		c.initialFeatureLevel, c.upgradeIndex = drawElement(random, wire.FeatureLevel2, wire.FeatureLevel3, wire.FeatureLevel3), 0
 		c.upgradeAt = c.now.Add(c.drawDuration(0, 2*faultDuration))
 	}
@@ -47,7 +51,7 @@ func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 		c.startAll()
 		c.startRelayChanges()
 		load, faults := c.startWorkload(drawElement(random, 10*time.Millisecond, 40*time.Millisecond)), c.startFaults()
-		if c.archive.isEnabled = seed >= firstArchiveSeed; c.archive.isEnabled {
+		if c.archive.isEnabled = seed >= firstArchiveSeed && (!c.hasConditions || seed%2 == 1); c.archive.isEnabled {
 			faults.startArchiveFaults()
 		}
 		c.runFor(faultDuration)
@@ -58,6 +62,7 @@ func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 	return Result{
 		Commit: c.checker.getCommit(), ElectionCount: len(c.checker.leaders), StepCount: c.stepCount, ForwardedBatchCount: c.forwardedBatchCount,
 		AssignmentCount: c.checker.assignments.replacementCount, Remedy: c.remedy,
+		StoredConditionCount: c.checker.conditions.storedCount, FailedConditionCount: c.checker.conditions.failedCount,
 	}, err
 }
 

@@ -14,10 +14,10 @@ import (
 var (
 	firstSeed    = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
 	seedCount    = flag.Uint64("seeds", 200, "how many seeds TestSeeds runs; 1 also prints a trace")
-	isSafetyOnly = flag.Bool("safety-only", false, "TestSeeds ignores other failures and stops at the first violation of P1 to P5")
+	isSafetyOnly = flag.Bool("safety-only", false, "TestSeeds ignores other failures and stops at the first violation of P1 to P6")
 )
 
-var safetyViolationPattern = regexp.MustCompile(`: (P[1-5][:,] .*)`)
+var safetyViolationPattern = regexp.MustCompile(`: (P[1-6][:,] .*)`)
 
 func TestSeeds(t *testing.T) {
 	if *seedCount == 1 {

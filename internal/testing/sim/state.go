@@ -48,6 +48,7 @@ func (v *voter) updateState() {
 	}
 	if len(batches) > 0 {
 		v.cluster.checker.checkTopicRegistry(v)
+		v.cluster.checker.checkConditionState(v.name, state.machine)
 	}
 	state.pending = slices.DeleteFunc(state.pending, func(write pendingStateWrite) bool {
 		if !state.machine.IsDecided(write.record.Ticket) {
@@ -72,17 +73,24 @@ func (v *voter) serveStateWrite(request forward.Request, reply func(forward.Outc
 
 // writeState puts a unique value or deletes a key, and repeats that later through any gateway.
 func (c *cluster) writeState() {
+	c.sendStateWrite(func(record *event.ControlRecord) outcomeCallback {
+		if record.Key = drawElement(c.random, "cursor/a", "cursor/b"); c.drawChance(0.8) {
+			record.Value = fmt.Append(nil, record.Ticket.Nonce)
+		}
+		return c.checker.observeStateWrite(*record)
+	})
+}
+
+// sendStateWrite gets a ticket, lets prepareWrite complete the record, and sends that twice.
+func (c *cluster) sendStateWrite(prepareWrite func(*event.ControlRecord) outcomeCallback) {
 	gateway := drawElement(c.random, c.gateways...)
 	gateway.executeAction(func() {
 		gateway.confirmCommit(func(commit event.LogPosition) {
 			record := event.ControlRecord{Ticket: event.IdempotencyToken{Nonce: c.random.Uint64(), BaseIndex: commit.Index}}
-			if record.Key = drawElement(c.random, "cursor/a", "cursor/b"); c.drawChance(0.8) {
-				record.Value = fmt.Append(nil, record.Ticket.Nonce)
-			}
+			observeOutcome := prepareWrite(&record)
 			var encoder wire.Encoder
 			record.Encode(&encoder)
 			operation := forward.Operation{Kind: forward.KindState, Append: event.Append{Payload: encoder.Buffer}}
-			observeOutcome := c.checker.observeStateWrite(record)
 			for range 2 {
 				sender := drawElement(c.random, c.gateways...)
 				sender.schedule(drawElement(c.random, 0, time.Second), func() { sender.submitOperation(operation, time.Second, observeOutcome) })

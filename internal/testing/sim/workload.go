@@ -30,6 +30,9 @@ func (c *cluster) startWorkload(meanInterval time.Duration) *workload {
 		if c.drawChance(0.1) {
 			c.writeState()
 		}
+		if c.hasConditions {
+			w.runConditionOperation()
+		}
 		c.schedule(c.drawDuration(0, 2*meanInterval), runOperation)
 	}
 	runOperation()

@@ -32,8 +32,6 @@ type Entry struct {
 	Append        event.Append
 	ChainPosition chain.Position
 	Origin        Origin
-	// Condition is empty for an unconditional append. Relays pass it on, and tags cover it.
-	Condition []byte
 }
 
 // Block is the appends that a member sends together. Entry i has the ID FirstID+i.

@@ -38,7 +38,8 @@ func newVariedBlock() *Block {
 	entries[0].Append.Writer, entries[0].Append.Timeout, entries[0].Origin = "depot", time.Second, Origin{Gateway: "g1", ID: 7}
 	entries[1].Append.Writer, entries[1].Append.After, entries[1].Origin = "depot", "id-0", Origin{Gateway: "g1", ID: 8}
 	entries[2].ChainPosition, entries[2].Origin = chain.Position{ChainID: 3, Sequence: 2, SettledCount: 1}, Origin{Gateway: "g1", ID: 10}
-	entries[3].Condition, entries[3].Append.IsOnlyCopy = []byte{1, 2}, true
+	entries[3].Append.Conditions, _ = event.Conditions{Fence: event.Fence{Name: "billing", Epoch: 7}}.Encode()
+	entries[3].Append.IsOnlyCopy = true
 	return created
 }
 
@@ -237,7 +238,7 @@ func TestRelayCannotChangeATaggedRun(t *testing.T) {
 		"after":       func(_ *Run, entries []Entry) { entries[0].Append.After = "other" },
 		"writer":      func(_ *Run, entries []Entry) { entries[0].Append.Writer = "other" },
 		"event count": func(_ *Run, entries []Entry) { entries[0].Append.EventCount++ },
-		"condition":   func(_ *Run, entries []Entry) { entries[1].Condition = []byte{1} },
+		"condition":   func(_ *Run, entries []Entry) { entries[1].Append.Conditions = "1" },
 	} {
 		run, entries := Run{FirstID: 5, Count: 2, Offset: 9}, newBlock(2).Entries
 		run.Tag = authenticator.ComputeTag(&run, run.FirstID, listFingerprints(entries))

@@ -28,7 +28,7 @@ const (
 //
 //	first ID u64 | send time u64 | indirect bool | bytes in flight uvarint | entry count uvarint | entry... | chunk...
 //	entry  flags u8 | request ID bytes | event count uvarint | payload length uvarint | after bytes | chain.Position |
-//	       condition bytes | writer bytes | timeout µs uvarint | origin gateway bytes, and ID u64 unless those are empty |
+//	       conditions bytes | writer bytes | timeout µs uvarint | origin gateway bytes, and ID u64 unless those are empty |
 //	       the payload, which is then in no chunk
 //	chunk  entry count uvarint | frame length uvarint | one Zstandard frame, or with length 0 the payloads themselves
 type Encoder struct {
@@ -132,8 +132,8 @@ func encodeEntry(encoder *wire.Encoder, entry, previous *Entry, includesPayload 
 	if setFlag(hasChain, !entry.ChainPosition.IsZero()) {
 		entry.ChainPosition.Encode(encoder)
 	}
-	if setFlag(hasCondition, len(entry.Condition) > 0) {
-		encoder.PutBytes(entry.Condition)
+	if setFlag(hasCondition, request.Conditions != "") {
+		encoder.PutString(string(request.Conditions))
 	}
 	if setFlag(hasWriter, request.Writer != previous.Append.Writer) {
 		encoder.PutString(request.Writer)
@@ -217,7 +217,7 @@ func decodeEntry(decoder *wire.Decoder, entry, previous *Entry) (payloadLength i
 		entry.ChainPosition = chain.DecodePosition(decoder)
 	}
 	if flags&hasCondition != 0 {
-		entry.Condition = decoder.ReadBytes()
+		request.Conditions = event.EncodedConditions(decoder.ReadAliasedString())
 	}
 	if flags&hasWriter != 0 {
 		if request.Writer = decoder.ReadAliasedString(); len(request.Writer) > event.MaxWriterBytes {

@@ -8,7 +8,6 @@ import (
 	"github.com/dchest/siphash"
 	"github.com/minio/highwayhash"
 
-	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
@@ -53,13 +52,13 @@ func (a *Authenticator) ComputeFingerprint(entry *Entry) Fingerprint {
 	for _, field := range [...]string{request.RequestID, request.After, request.Writer} {
 		message = append(binary.AppendUvarint(message, uint64(len(field))), field...)
 	}
-	return computeHash(a.entryKey, append(message, entry.Condition...))
+	return computeHash(a.entryKey, append(message, request.Conditions...))
 }
 
 // NeedsTag reports whether the run states what the log contains. A tag on any other refusal would
 // prove nothing, because the relay could send the append again afterwards.
 func (r *Run) NeedsTag() bool {
-	return r.Outcome == Stored || r.Outcome == Duplicate || r.Outcome == Failed && r.Problem.Code == problem.RequestIDConflict
+	return r.Outcome == Stored || r.Outcome == Duplicate || r.Outcome == Failed && r.Problem.IsPermanent()
 }
 
 // ComputeTag returns the tag of a run that NeedsTag. firstID is that of its first append at the
@@ -68,6 +67,9 @@ func (a *Authenticator) ComputeTag(run *Run, firstID ID, fingerprints []Fingerpr
 	var buffer [32]byte
 	header := appendHash(append(buffer[:0], byte(run.Outcome)), [2]uint64{uint64(firstID), uint64(run.Offset)})
 	hash := computeHash(a.runKey, binary.LittleEndian.AppendUint64(header, uint64(len(fingerprints))))
+	if run.Problem != nil {
+		hash = computeHash(a.runKey, append(appendHash(nil, hash), run.Problem.Error()...))
+	}
 	for _, fingerprint := range fingerprints {
 		hash = computeHash(a.runKey, appendHash(appendHash(buffer[:0], hash), fingerprint))
 	}

@@ -74,8 +74,8 @@ func (f *Forwarder[Token]) applyOutcome(now clock.Instant, a *attempt[Token], re
 			f.observeReceipt(reply.receipt)
 		}
 		f.finishAttempt(now, a, Outcome{Receipt: reply.receipt})
-	case failure.Code == problem.RequestIDConflict:
-		// Different content has committed under this request ID, so no copy ever can.
+	case failure.IsPermanent():
+		// Different content has committed under this request ID, or a commit has defeated a condition, so no copy ever can.
 		f.finishAttempt(now, a, Outcome{Problem: failure})
 	default:
 		a.hasUnknownReply = a.hasUnknownReply || failure.Code == problem.OutcomeUnknown

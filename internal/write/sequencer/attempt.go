@@ -31,7 +31,7 @@ type attempt struct {
 	heapIndex     int
 	// chain is the state of ChainPosition's chain until the attempt is settled, and otherwise nil.
 	chain *chainState
-	// requiredCommitIndex is valid in Sequencer.awaitingCommit.
+	// requiredCommitIndex is valid in Sequencer.awaitingCommit and Sequencer.awaitingState.
 	requiredCommitIndex event.Index
 
 	arrivalNumber uint64

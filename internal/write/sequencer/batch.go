@@ -11,8 +11,10 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 	s.expireAttempts(now)
 	s.routeReleasedAttempts()
 	defer s.evictHeldAttempts(now)
+	isStateReady := s.updateConditions()
 	s.nextBatchAt = clock.Never
-	if s.admission != AdmissionOpen || s.IsWaitingForIndex() {
+	defer func() { s.nextBatchAt = min(s.nextBatchAt, s.getStatePollTime(now, isStateReady)) }()
+	if !isStateReady || s.admission != AdmissionOpen || s.IsWaitingForIndex() {
 		return nil
 	}
 	if admissionTime := s.window.getAdmissionTime(now, s.ready.Len(), s.readyBytes, &s.limits, s.commitDuration); now < admissionTime {
@@ -22,7 +24,7 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 	if s.orderReadyAttempts(now); len(s.batchAppends) == 0 {
 		return nil
 	}
-	draft := &event.UnencodedBatch{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, Appends: s.batchAppends}
+	draft := &event.UnencodedBatch{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, Appends: s.batchAppends, StateChanges: s.conditions.TakeStateChanges()}
 	s.window.add(s.forming)
 	s.forming, s.batchAppends = inflightBatch{}, nil
 	s.lastIndex++
@@ -32,7 +34,7 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 // orderReadyAttempts moves one batch of appends from ready to forming and batchAppends.
 // `after` is checked here and not on arrival: a queued predecessor can still expire.
 func (s *Sequencer) orderReadyAttempts(now clock.Instant) {
-	count := s.ready.Len()
+	count, firstOffset := s.ready.Len(), s.endOffset
 	if appendBytes := s.readyBytes - count*attemptOverheadBytes; appendBytes > s.limits.BatchBytes {
 		count = count*s.limits.BatchBytes/appendBytes*9/8 + 1
 	}
@@ -55,11 +57,7 @@ func (s *Sequencer) orderReadyAttempts(now clock.Instant) {
 			s.holdInChain(current)
 		case current.predecessor != nil && !current.predecessor.satisfiesAfter() && !current.followsAcknowledgedAppend():
 			s.holdAttempt(current)
-		default:
-			if err := s.claimKafkaSequences(&current.Append); err != nil {
-				s.refuseAttempt(current, err)
-				break
-			}
+		case s.claimAppend(current, int(s.endOffset-firstOffset)):
 			s.orderAttempt(current)
 		}
 		s.routeReleasedAttempts()

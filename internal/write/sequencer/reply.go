@@ -20,7 +20,7 @@ var (
 
 	errHeldBytesExceeded = problem.Errorf(problem.Overloaded, "too many appends are waiting for a predecessor or for a read of old events; retry later")
 	errExpiredUnordered  = problem.Errorf(problem.Overloaded, "the leader could not order the append before its deadline; retry later")
-	errExpiredWhileHeld  = problem.Errorf(problem.Overloaded, "the append waited for a predecessor or for a read of old events until its deadline; retry later")
+	errExpiredWhileHeld  = problem.Errorf(problem.Overloaded, "the append waited for a predecessor, for a read of old events or for an earlier change of what its conditions name until its deadline; retry later")
 	errStorageFull       = problem.Errorf(problem.StorageFull, "the voters' disks are full; free disk space and retry")
 	errCommitStalled     = problem.Errorf(problem.NoQuorum, "no majority of the voters can store appends; retry later, and run `quorlog status` for the cause")
 	errLeadershipLost    = problem.Errorf(problem.OutcomeUnknown, "leadership changed before the append committed; retry with the same request ID")
@@ -82,8 +82,8 @@ func (r Replies) Deliver(now clock.Instant) {
 	}
 }
 
-// SplitUnconfirmed separates the refusals which state that Append.After is not in the log. A deposed leader lacks
-// the appends of later terms, so those hold only if it confirms its leadership afterwards. It modifies r.
+// SplitUnconfirmed separates the refusals which state that Append.After is not in the log, or that a condition fails. A deposed
+// leader lacks the appends of later terms, so those hold only if it confirms its leadership afterwards. It modifies r.
 func (r Replies) SplitUnconfirmed() (final, unconfirmed Replies) {
 	for i := range r {
 		if r[i].Err != nil && r[i].needsConfirmation() {
@@ -98,12 +98,19 @@ func (r Replies) SplitUnconfirmed() (final, unconfirmed Replies) {
 
 // needsConfirmation is false for the uses of problem.PredecessorMissing that every sender retries.
 func (r Reply) needsConfirmation() bool {
+	if _, isCondition := errors.AsType[conditionError](r.Err); isCondition {
+		return true
+	}
 	return errors.Is(r.Err, problem.PredecessorMissing) && !errors.Is(r.Err, errChainIncomplete) && !errors.Is(r.Err, errOverlapsUncommitted)
 }
 
-// ReplaceErrors makes err the answer to each request of r.
-func (r Replies) ReplaceErrors(err error) {
-	for i := range r {
+// ApplyConfirmation takes the result of a confirmation that began after SplitUnconfirmed. Unless
+// the voter still led term, it replaces the refusals with a temporary error.
+func (r Replies) ApplyConfirmation(term event.Term, confirmed event.LogPosition, err error) {
+	if err == nil && confirmed.Term != term {
+		err = ErrNotLeader
+	}
+	for i := 0; i < len(r) && err != nil; i++ {
 		r[i].Err = err
 	}
 }

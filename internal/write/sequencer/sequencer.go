@@ -15,7 +15,9 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/memory/prefetch"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/write/condition"
 )
 
 // Request is one copy of an append that has reached the leader.
@@ -27,6 +29,8 @@ type Request struct {
 	Deadline      clock.Instant
 	// AbsentBefore is the result of dedup.Index.Probe for the request ID, of any age, or 0.
 	AbsentBefore event.Offset
+	// Exemption is the result of condition.FindExemption, of any age, or 0.
+	Exemption condition.Exemption
 	Address
 }
 
@@ -37,6 +41,8 @@ type Sequencer struct {
 	// FindKafkaEpoch, unless nil, takes event.GetKafkaProducerName. It returns that producer's epoch in the
 	// replicated state, which has applied at least the batches through appliedIndex.
 	FindKafkaEpoch func(producerName string) (epoch int16, appliedIndex event.Index)
+	// GetConditionView is logstate.Replica.GetConditionView. If it is nil, no condition is checked.
+	GetConditionView func() *logstate.ConditionView
 	// RecordCommitted, unless nil, gets the request IDs of each committed batch. Any goroutine may iterate over them.
 	RecordCommitted func(iter.Seq2[string, dedup.Original])
 
@@ -54,10 +60,11 @@ type Sequencer struct {
 	// newer probes, as a rule. Evicting IDs beyond it would make each append of a backlog need a lookup.
 	probeOffset event.Offset
 
-	ids     idTable
-	chains  chain.Table[*chainState]
-	lookups lookupQueue
-	window  window
+	ids        idTable
+	chains     chain.Table[*chainState]
+	lookups    lookupQueue
+	window     window
+	conditions *condition.Checker
 	// kafkaSequences is keyed by event.KafkaSequences.ProducerKey.
 	kafkaSequences chain.Table[orderedSequences]
 
@@ -70,6 +77,8 @@ type Sequencer struct {
 	released attemptList
 	// awaitingCommit holds settled duplicates, by ascending requiredCommitIndex.
 	awaitingCommit attemptList
+	// awaitingState holds attempts until the replicated state has applied their requiredCommitIndex.
+	awaitingState attemptList
 	// heldBytes and heldCount cover the attempts with isHeld.
 	heldBytes, heldCount int
 	// nextExpiry is not later than any pending attempt's expiry.
@@ -97,6 +106,7 @@ func New(limits Limits, logPosition event.LogPosition) *Sequencer {
 		endOffset:      logPosition.EndOffset,
 		commitIndex:    logPosition.Index,
 		ids:            idTable{states: newIDMap(), ordered: newOrderedIDs(), firstOffset: logPosition.EndOffset, committedOffset: logPosition.EndOffset},
+		conditions:     condition.NewChecker(logPosition.Index),
 		nextExpiry:     clock.Never,
 		nextBatchAt:    clock.Never,
 	}

@@ -40,6 +40,8 @@ const (
 const (
 	// maxOrderMargin bounds the end of an attempt's time that getOrderDeadline reserves for the commit.
 	maxOrderMargin = 250 * time.Millisecond
+	// statePollInterval is about how long the replicated state takes to apply a committed batch.
+	statePollInterval = 500 * time.Microsecond
 	// scanIntervalPerAttempt spaces the scans for expired attempts in proportion to their
 	// cost. An attempt that would expire before the next scan expires early.
 	scanIntervalPerAttempt = 200 * time.Nanosecond

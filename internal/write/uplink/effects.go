@@ -70,6 +70,7 @@ func (c *Client) performWork(work *deferredWork) {
 	if work.isSending {
 		c.finishSending()
 	}
+	c.refuseVersion3Conditions(work)
 	work.flushAndComplete()
 	deferredWorkPool.Put(work)
 }

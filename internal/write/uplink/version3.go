@@ -6,7 +6,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
@@ -34,6 +36,9 @@ const (
 // queueVersion3Appends omits the origins, so a gateway rejects a relayed receipt, and resends directly.
 func queueVersion3Appends(conn *transport.Conn, sent *block.Block) {
 	for i := range sent.Entries {
+		if sent.Entries[i].Append.IsConditional() {
+			continue // refuseVersion3Conditions answers it.
+		}
 		queueMessage(conn, kindRequest, func(encoder *wire.Encoder, entry *block.Entry) {
 			id := forward.TransmissionID{Attempt: uint64(sent.FirstID) + uint64(i), Number: version3CopyNumber}
 			header := forward.Request{ID: id, Timeout: entry.Append.Timeout, IsIndirect: sent.IsIndirect}
@@ -49,6 +54,27 @@ func queueVersion3Appends(conn *transport.Conn, sent *block.Block) {
 			entry.Append.Encode(encoder)
 			entry.ChainPosition.Encode(encoder)
 		}, &sent.Entries[i])
+	}
+}
+
+var errConditionsUnsupported = &problem.Error{Code: problem.InvalidRequest,
+	Detail: "expected versions, fences and cursor moves need feature level 4; upgrade the members that `quorlog status` names"}
+
+// refuseVersion3Conditions answers the conditional appends of blocks for voters that cannot decode them.
+func (c *Client) refuseVersion3Conditions(work *deferredWork) {
+	for i, conn := range work.blockConns {
+		if conn == nil || conn.Version() >= wire.Version4 {
+			continue
+		}
+		send, reply := &work.effects.Blocks[i], block.Reply{}
+		for index := range send.Block.Entries {
+			if send.Block.Entries[index].Append.IsConditional() {
+				reply.Runs = append(reply.Runs, block.Run{FirstID: send.Block.FirstID + block.ID(index), Count: 1, Outcome: block.Failed, Problem: errConditionsUnsupported})
+			}
+		}
+		if len(reply.Runs) > 0 {
+			c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveBlockReply(now, send.Voter, &reply) })
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ type Digest uint64
 // AddRecord extends the series.
 func (d *Digest) AddRecord(record *event.RecordView) {
 	// The complement tells the start of a record from that of a header.
-	*d = ^*d
+	*d = ^*d + Digest(record.Version)
 	d.addField([]byte(record.Topic), false)
 	d.addField(record.Key, record.Key == nil)
 	d.addField(record.Data, record.IsDataNull)

@@ -49,7 +49,8 @@ func GetTimestamp(record *event.Record) int64 {
 // Add copies record, whose offset exceeds those of the previous ones by less than 2^31.
 func (e *Encoder) Add(record *event.RecordView) {
 	timestamp, header := GetTimestamp(&record.Record), &e.header
-	if len(e.Buffer)-e.start+record.Size()+MaxRecordOverheadBytes > e.MaxBytes {
+	_, versionBytes := formatVersion(record, new([20]byte))
+	if len(e.Buffer)-e.start+record.Size()+versionBytes+MaxRecordOverheadBytes > e.MaxBytes {
 		e.sealBatch()
 	}
 	if header.NumRecords == 0 {
@@ -105,8 +106,9 @@ func writeHeader(encoded []byte, header *kmsg.RecordBatch) {
 }
 
 func appendRecord(buffer []byte, source *event.RecordView, timestampDelta int64, offsetDelta int32) []byte {
-	headerCount := int32(source.CountHeaders())
-	length := 1 + kbin.VarlongLen(timestampDelta) + kbin.VarintLen(offsetDelta) +
+	version, versionBytes := formatVersion(source, new([20]byte))
+	headerCount := int32(source.CountHeaders() + min(versionBytes, 1))
+	length := 1 + versionBytes + kbin.VarlongLen(timestampDelta) + kbin.VarintLen(offsetDelta) +
 		getFieldSize(len(source.Key)) + getFieldSize(len(source.Data)) + kbin.VarintLen(headerCount)
 	for header := range source.IterateHeaders {
 		length += getFieldSize(len(getConsumerHeaderName(header))) + getFieldSize(len(header.Value))
@@ -117,6 +119,9 @@ func appendRecord(buffer []byte, source *event.RecordView, timestampDelta int64,
 	buffer = kbin.AppendVarint(buffer, headerCount)
 	for header := range source.IterateHeaders {
 		buffer = appendField(kbin.AppendVarintString(buffer, getConsumerHeaderName(header)), header.Value, header.IsValueNull)
+	}
+	if version != nil {
+		buffer = appendField(kbin.AppendVarintString(buffer, VersionHeader), version, false)
 	}
 	return buffer
 }

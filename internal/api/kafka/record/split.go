@@ -25,6 +25,9 @@ type appendSplitter struct {
 }
 
 func (s *appendSplitter) addEvent(added *event.Event) error {
+	if err := takeExpectedVersion(added); err != nil {
+		return err
+	}
 	requestID, err := findRequestID(added)
 	if requestID != "" {
 		s.endAppend("")

@@ -6,6 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
@@ -67,9 +68,10 @@ func (i *Inputs) Reset() {
 
 // Sequencing runs one sequencer for each term in which the voter serves as the leader.
 type Sequencing struct {
-	// GetIndexedSequenceEnd, FindKafkaEpoch and RecordCommitted are passed to each sequencer.
+	// GetIndexedSequenceEnd, FindKafkaEpoch, GetConditionView and RecordCommitted are passed to each sequencer.
 	GetIndexedSequenceEnd func(producerKey uint64) int64
 	FindKafkaEpoch        func(producerName string) (epoch int16, appliedIndex event.Index)
+	GetConditionView      func() *logstate.ConditionView
 	RecordCommitted       func(iter.Seq2[string, dedup.Original])
 
 	driver SequencingDriver
@@ -131,7 +133,7 @@ func (s *Sequencing) applyControl(now clock.Instant, control Control) {
 		s.endTerm(now)
 		s.current, s.logTime = sequencer.New(s.limits, control.LogPosition), control.LogPosition.Timestamp
 		s.current.GetIndexedSequenceEnd, s.current.RecordCommitted = s.GetIndexedSequenceEnd, s.RecordCommitted
-		s.current.FindKafkaEpoch = s.FindKafkaEpoch
+		s.current.FindKafkaEpoch, s.current.GetConditionView = s.FindKafkaEpoch, s.GetConditionView
 		s.driver.StartTerm(control.LogPosition)
 	case ControlCommit:
 		if s.current != nil {

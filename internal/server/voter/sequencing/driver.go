@@ -41,6 +41,9 @@ func (d *driver) run() {
 	d.sequencing = node.NewSequencing(d, d.config.getLimits())
 	d.sequencing.GetIndexedSequenceEnd, d.sequencing.RecordCommitted = d.index.GetKafkaSequenceEnd, d.recordCommitted
 	d.sequencing.FindKafkaEpoch = d.config.FindKafkaEpoch
+	if d.config.State != nil {
+		d.sequencing.GetConditionView = d.config.State.GetConditionView
+	}
 	d.deliveries.SetLimit(maxDeliveryCount)
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
 	defer d.expiryTimer.Stop()
@@ -80,6 +83,9 @@ func (d *driver) proposeBatch() (hasProposed bool) {
 func (d *driver) StartTerm(logPosition event.LogPosition) {
 	d.proposer, d.term = newProposer(&d.config, d.inbox.wakeup, logPosition), logPosition.Term
 	d.index.CheckLeaderLogPosition(logPosition)
+	if d.config.State != nil {
+		d.config.State.CheckLeaderLogPosition(logPosition)
+	}
 	d.indexer.requestMaintenanceIfDue()
 }
 
@@ -125,11 +131,8 @@ func (d *driver) recordCommitted(originals iter.Seq2[string, dedup.Original]) {
 func (p *Pipeline) deliverAfterConfirmation(refusals sequencer.Replies, term event.Term, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	if logPosition, err := p.config.ConfirmCommit(ctx); err != nil {
-		refusals.ReplaceErrors(err)
-	} else if logPosition.Term != term {
-		refusals.ReplaceErrors(sequencer.ErrNotLeader)
-	}
+	confirmed, err := p.config.ConfirmCommit(ctx)
+	refusals.ApplyConfirmation(term, confirmed, err)
 	refusals.Deliver(clock.Now())
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/server/voter/node"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
@@ -39,6 +40,12 @@ type Log interface {
 	ReadForLookup(ctx context.Context, from, end event.Offset) (batches []event.Batch, release func(), err error)
 	// IsCold reports, without I/O, whether the event at offset has left memory.
 	IsCold(offset event.Offset) bool
+}
+
+// State is the part of logstate.Replica that a Pipeline uses.
+type State interface {
+	GetConditionView() *logstate.ConditionView
+	CheckLeaderLogPosition(first event.LogPosition)
 }
 
 // Config holds the arguments of New.
@@ -66,6 +73,8 @@ type Config struct {
 	FindPartitionCount func(topic string) int
 	// FindKafkaEpoch is as in sequencer.Sequencer.
 	FindKafkaEpoch func(producerName string) (epoch int16, appliedIndex event.Index)
+	// State decides the conditions of appends. If it is nil, none is checked.
+	State State
 	// GetAppendRefusal, unless nil, may return an error with which a leader refuses every append. It must not block.
 	GetAppendRefusal func() error
 	// Propose appends a batch to the replicated log. It returns false only if the voter no

@@ -6,7 +6,9 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/write/condition"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
 
@@ -21,8 +23,13 @@ func (p *Pipeline) PrepareBlock(requests []sequencer.Request) (submit func()) {
 	if p.config.GetFeatureLevel() < wire.FeatureLevel2 {
 		requests = p.removeTopicsAndWriters(isLeader, requests)
 	}
+	var view *logstate.ConditionView
+	if p.config.State != nil {
+		view = p.config.State.GetConditionView()
+	}
 	for i := range requests {
 		requests[i].ContentDigest = dedup.ComputeDigest(requests[i].Append.Payload)
+		requests[i].Exemption = condition.FindExemption(&requests[i].Append, view)
 	}
 	p.index.ProbeAll(len(requests), func(i int) string { return requests[i].Append.RequestID },
 		func(i int, absentBefore event.Offset) { requests[i].AbsentBefore = absentBefore })

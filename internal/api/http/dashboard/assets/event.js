@@ -40,6 +40,7 @@ export function createEvent(event) {
     ["Topic", event.topic ? createText(event.topic) : createRemark("none")],
     ["Writer", event.writer ? createText(event.writer) : createRemark("not recorded")],
     ["Key", "key" in event ? createBytes(event.key) : createRemark("none")],
+    "version" in event && ["Version", String(event.version)],
     ...(event.headers ?? []).slice(0, maxTableRowCount).map(({ name, value }) => ["Header", createText(name), ": ", createBytes(value)]),
     event.headers?.length > maxTableRowCount && ["Header", createRemark(`${event.headers.length - maxTableRowCount} more are not shown`)],
     ["Data", createBytes(event.data)],

@@ -1,0 +1,105 @@
+// Refund pays back each parcel that a depot reports as lost, exactly once: also if it is killed at any
+// moment, if a second instance starts, or if another application refunds the same payment meanwhile.
+//
+//	quorlog topics create payments --versioned
+//	quorlog append --topic payments --key DE-1001 --expected-version 0 paid
+//	quorlog append --topic claims --key DE-1001 lost
+//	go run ./examples/refund
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"strings"
+
+	"github.com/quorlog/quorlog/client"
+)
+
+// workerName names both the writer and its cursor.
+const workerName = "refund"
+
+func main() {
+	servers := flag.String("servers", "127.0.0.1:7400", "native `addresses` of any members, separated by commas")
+	credentials := flag.String("credentials", "", "`directory` with the files ca.pem and token, for a secure cluster")
+	flag.Parse()
+	config := client.Config{Servers: strings.Split(*servers, ","), Credentials: client.NewDirectoryCredentials(*credentials)}
+	config.AllowUnpinnedReads = true // The only stored offset is the cursor, which a restore resets with the log.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	if err := processClaims(ctx, config); errors.Is(err, client.ErrFenced) {
+		fmt.Println("a newer instance has taken over")
+	} else if ctx.Err() == nil {
+		log.Fatal(err)
+	}
+}
+
+func processClaims(ctx context.Context, config client.Config) error {
+	cluster, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+
+	// The epoch comes first. After it, no earlier instance can move the cursor any more.
+	fence, err := cluster.StartWriter(ctx, workerName)
+	if err != nil {
+		return err
+	}
+	cursor, err := cluster.GetCursor(ctx, workerName)
+	if errors.Is(err, client.ErrNotFound) {
+		if cursor, err = cluster.AdvanceCursor(ctx, cursor, 0); errors.Is(err, client.ErrVersionConflict) {
+			cursor, err = cluster.GetCursor(ctx, workerName) // Another instance has just created it.
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for page, err := range cluster.TailFiltered(ctx, cursor.NextOffset, client.Filter{Topic: "claims"}) {
+		if err != nil {
+			return err
+		}
+		for _, claim := range page.Records {
+			move := client.CursorMove{Name: workerName, From: cursor.NextOffset, To: claim.Offset + 1}
+			if err := decideClaim(ctx, cluster, claim, client.Conditions{Fence: fence, Cursor: move}); err != nil {
+				return err
+			}
+			cursor.NextOffset = move.To
+		}
+	}
+	return ctx.Err()
+}
+
+// decideClaim stores the decision, any refund and the cursor's move in one commit.
+func decideClaim(ctx context.Context, cluster *client.Client, claim client.Record, conditions client.Conditions) error {
+	// With the epoch in it, a replaced instance gets ErrFenced, and not the receipt of its successor's decision.
+	requestID := fmt.Sprint(workerName, "/", conditions.Fence.Epoch, "/", claim.Offset)
+	var conflict error
+	for conflictVersion := uint64(0); ; {
+		payment, err := cluster.ReadLast(ctx, "payments", claim.Key)
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return err
+		} else if conflict != nil && payment.Version == conflictVersion {
+			return conflict // The payment has not changed, so somebody has moved the cursor.
+		}
+		events := []client.Event{{Topic: "claim-decisions", Key: claim.Key, Data: []byte("rejected")}}
+		if string(payment.Data) == "paid" {
+			events[0].Data = []byte("accepted")
+			events = append(events, client.Event{Topic: "payments", Key: claim.Key, Version: payment.Version + 1, Data: []byte("refunded")})
+		}
+		for err = client.ErrOutcomeUnknown; errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil; {
+			_, err = cluster.AppendIf(ctx, requestID, conditions, events...)
+		}
+		if !errors.Is(err, client.ErrVersionConflict) {
+			if err == nil {
+				fmt.Printf("%s the claim for %s\n", events[0].Data, claim.Key)
+			}
+			return err
+		}
+		conflict, conflictVersion = err, payment.Version
+	}
+}

@@ -1,0 +1,30 @@
+package clientproto
+
+import (
+	"encoding/binary"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// conditionsMarker is in the position of a chain ID, and invalid as one. A member of wire version 3 therefore refuses the append.
+const conditionsMarker = 0
+
+func encodeConditions(encoder *wire.Encoder, conditions event.EncodedConditions) {
+	if conditions != "" {
+		encoder.PutUint64(conditionsMarker)
+		encoder.PutString(string(conditions))
+	}
+}
+
+func decodeConditions(decoder *wire.Decoder) event.EncodedConditions {
+	if remaining := decoder.GetRemaining(); len(remaining) < 8 || binary.LittleEndian.Uint64(remaining) != conditionsMarker {
+		return ""
+	}
+	decoder.ReadUint64()
+	conditions := event.EncodedConditions(decoder.ReadString())
+	if _, err := conditions.Decode(); err != nil || conditions == "" {
+		decoder.Failf("the append's conditions are empty or invalid: %v", err)
+	}
+	return conditions
+}

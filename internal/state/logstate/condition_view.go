@@ -1,0 +1,74 @@
+package logstate
+
+import (
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
+)
+
+// ConditionView is what the conditions of appends read of a Machine. Its fields and IsVersioned describe the batch at AppliedIndex,
+// and the other methods that one or a later one. It is safe for concurrent use, and never waits for the encoding of a snapshot.
+type ConditionView struct {
+	AppliedIndex                  event.Index
+	VersionBytes, MaxVersionBytes int
+
+	machine *Machine
+	tables  map[string]*keyversion.Table
+}
+
+// GetConditionView returns the view at LogPosition.
+func (m *Machine) GetConditionView() *ConditionView {
+	return &ConditionView{
+		AppliedIndex: m.logPosition.Index, VersionBytes: m.versions.byteCount, MaxVersionBytes: m.getVersionLimit(), machine: m, tables: m.versions.byTopic,
+	}
+}
+
+// CountVersionedTopics identifies the set of versioned topics, which only grows.
+func (v *ConditionView) CountVersionedTopics() int { return len(v.tables) }
+
+// IsVersioned takes no lock.
+func (v *ConditionView) IsVersioned(topic string) bool { return v.tables[topic] != nil }
+
+// GetKeyVersion returns the zero value for a key without events.
+func (v *ConditionView) GetKeyVersion(topic, key string) service.KeyVersion {
+	v.machine.viewMutex.RLock()
+	defer v.machine.viewMutex.RUnlock()
+	return v.tables[topic].Find(key)
+}
+
+func (v *ConditionView) getEntry(key string) (service.StateEntry, bool) {
+	v.machine.viewMutex.RLock()
+	defer v.machine.viewMutex.RUnlock()
+	return v.machine.Get(key)
+}
+
+// GetEpoch returns the latest epoch of the writer with key, which is the index of the batch that started it, or 0.
+func (v *ConditionView) GetEpoch(key string) uint64 {
+	entry, _ := v.getEntry(key)
+	return uint64(entry.Version)
+}
+
+// GetCursor takes a key under CursorPrefix.
+func (v *ConditionView) GetCursor(key string) (_ CursorValue, exists bool) {
+	entry, exists := v.getEntry(key)
+	return decodeCursorValue(entry), exists
+}
+
+// GetConditionView returns nil until the state has followed a batch of this voter's log, because
+// a checkpoint may be of another history. It does not block.
+func (r *Replica) GetConditionView() *ConditionView { return r.conditionView.Load() }
+
+// CheckLeaderLogPosition takes the first committed batch of a term that this voter leads. A checkpoint from before
+// this process cannot have that batch. Appends would otherwise wait for the state, and the state for the log to reach it.
+func (r *Replica) CheckLeaderLogPosition(first event.LogPosition) {
+	if r.GetConditionView() != nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if appliedIndex := r.machine.logPosition.Index; r.GetConditionView() == nil && appliedIndex >= first.Index && r.machine.logPosition != first {
+		r.discardStateLocked(fmt.Errorf("it covers batch %d, and the leader's log ends at %d", appliedIndex, first.Index))
+	}
+}

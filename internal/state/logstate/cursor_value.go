@@ -1,0 +1,63 @@
+package logstate
+
+import (
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// Only a cursor with an owner has the second version, which needs feature level 2. The third means HasNoKafkaOffset, and needs level 3.
+const (
+	unownedValueVersion = 1
+	ownedValueVersion   = 2
+	resetValueVersion   = 3
+)
+
+// CursorValue has the fields of service.Cursor that the value of a key under CursorPrefix holds, without its attachment.
+type CursorValue struct {
+	NextOffset       event.Offset
+	Owner            string
+	HasNoKafkaOffset bool
+}
+
+// Encode returns:
+//
+//	version u8 | next offset uvarint | [owner bytes]
+func (v CursorValue) Encode() []byte {
+	encoder := wire.Encoder{Buffer: []byte{unownedValueVersion}}
+	encoder.PutUvarint(uint64(v.NextOffset))
+	if v.HasNoKafkaOffset {
+		encoder.Buffer[0] = resetValueVersion
+		encoder.PutString(v.Owner)
+	} else if v.Owner != "" {
+		encoder.Buffer[0] = ownedValueVersion
+		encoder.PutString(v.Owner)
+	}
+	return encoder.Buffer
+}
+
+// DecodeCursorValue reads what CursorValue.Encode wrote.
+func DecodeCursorValue(value []byte) (CursorValue, error) {
+	decoder := wire.NewDecoder(value)
+	version := decoder.ReadUint8()
+	if version != unownedValueVersion && version != ownedValueVersion {
+		decoder.CheckVersion("cursor", uint32(version), resetValueVersion)
+	}
+	decoded := CursorValue{NextOffset: event.Offset(decoder.ReadUvarint())}
+	switch version {
+	case resetValueVersion:
+		decoded.Owner, decoded.HasNoKafkaOffset = decoder.ReadString(), true
+	case ownedValueVersion:
+		if decoded.Owner = decoder.ReadString(); decoded.Owner == "" {
+			decoder.Failf("a cursor of version %d has no owner", version)
+		}
+	}
+	return decoded, decoder.Finish()
+}
+
+// decodeCursorValue returns the readable fields of an invalid value, so that all voters decide alike.
+func decodeCursorValue(entry service.StateEntry) CursorValue {
+	value, _ := Detach(entry.Value)
+	decoded, _ := DecodeCursorValue(value)
+	return decoded
+}
