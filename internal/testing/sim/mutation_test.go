@@ -22,7 +22,8 @@ var (
 	measuresSeeds     = flag.Bool("detecting-seeds", false, "TestPlantedBugs runs the seeds also on a bug that a script detects")
 )
 
-const mutantTimeoutFlag = "-test.timeout=100s"
+// mutantTimeoutFlag ends a mutant that hangs. A detection must not depend on the speed of the machine.
+const mutantTimeoutFlag = "-test.timeout=15m"
 
 var testEventPattern = regexp.MustCompile(`^\x16\s*(=== \w+|--- \w+:) +(\S*)`)
 
@@ -57,7 +58,7 @@ func TestPlantedBugs(t *testing.T) {
 		requireFailureOfMutant(t, bug.plantedBug, "sim", bug.testName)
 	}
 	runWithMutant(t, plantedFailoverRace, "sim", func(t *testing.T, binaryPath string) {
-		if !strings.Contains(runMutant(t, binaryPath, "-test.run=^TestSeeds$", fmt.Sprint("-seeds=", *seedCount)), " still follows ") {
+		if !strings.Contains(runMutant(t, binaryPath, "-test.run=^TestSeeds$", "-test.failfast", fmt.Sprint("-seeds=", *seedCount)), " still follows ") {
 			t.Fatalf("none of %d seeds found a voter that follows an exited leader", *seedCount)
 		}
 	})

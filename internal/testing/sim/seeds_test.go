@@ -37,7 +37,7 @@ func TestSeedsWithAnArchive(t *testing.T) {
 
 func runSeeds(t *testing.T, lowestSeed uint64) {
 	maxFailureCount := uint64(10)
-	if *isSafetyOnly {
+	if *isSafetyOnly || flag.Lookup("test.failfast").Value.String() == "true" {
 		maxFailureCount = 1
 	}
 	var startedCount, failureCount, eventCount, electionCount, stepCount, forwardedBatchCount, assignmentCount atomic.Uint64
