@@ -31,17 +31,24 @@ func TestDashboardShowsAFailoverAndWorksWithoutAQuorum(t *testing.T) {
 	cluster := startCluster(t)
 	gateway := cluster.GetMember("gateway-1")
 	page := openPage(t, gateway.HTTPURL)
-	oldLeader, _ := cluster.findLeader()
-	page.waitForText("#summary.healthy", oldLeader+" leads term", "with a quorum")
+	// A busy machine can cause a further election at any time.
+	waitForLeaderIn := func(selector string) {
+		waitUntil(t, func() error {
+			leader, _ := cluster.findLeader()
+			return checkContains(page.getText(selector), leader+" leads term", "with a quorum")
+		})
+	}
+	waitForLeaderIn("#summary.healthy")
 	page.waitForText("#members", "5 of 5 voters alive", "2 of 2 followers alive", "2 of 2 gateways alive")
 	page.waitForText("#cursors-note", "None")
 	requireStatusCode(t, postEvent(t, gateway, "scan"), http.StatusCreated)
 	putCursor(t, gateway, "billing", 0)
 	page.waitForText("#cursors", "billing\t0\t1")
 
+	oldLeader, _ := cluster.findLeader()
 	requireNoError(t, cluster.Kill(oldLeader))
 	newLeader, replicas := cluster.findLeader()
-	page.waitForText("#summary", newLeader+" leads term")
+	waitForLeaderIn("#summary")
 	page.waitForText("#elections", "suspected "+oldLeader, "phi", "kernel", newLeader+" won")
 	page.waitForText("#health tbody tr", oldLeader+"\tvoter\tdead")
 	page.waitForText("#replicas", oldLeader+"\tunreachable", "follower-1\tserving\t0\t1\t0")

@@ -32,7 +32,7 @@ func TestElectionsAreExplainedWithoutQuorum(t *testing.T) {
 
 	leader, _ := cluster.findLeader()
 	requireNoError(t, cluster.Kill(leader))
-	winner, replicas := cluster.findLeader()
+	winner, _ := cluster.findLeader()
 	waitUntil(t, func() error {
 		return findEpisode(func(episode service.Election) bool {
 			return episode.Outcome == service.OutcomeElected && episode.Leader == leader && episode.Winner == winner && episode.CommitGapMilliseconds > 0
@@ -40,6 +40,7 @@ func TestElectionsAreExplainedWithoutQuorum(t *testing.T) {
 	})
 
 	cluster.waitUntilReady()
+	winner, replicas := cluster.findLeader() // A busy machine can cause a further election.
 	replicas = slices.DeleteFunc(replicas, func(name string) bool { return name == leader })
 	requireNoError(t, cluster.Kill(replicas[0], winner))
 	waitUntil(t, func() error {

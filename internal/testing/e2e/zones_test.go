@@ -88,7 +88,11 @@ func TestDrainingGatewayServesWhileItsClientsMoveAndTheyReturn(t *testing.T) {
 			return nil
 		})
 	}
+	// The client would stay with the second gateway if that won the race of its first connection.
+	cluster.pauseMember(second.Name)
 	appendUntilServedBy(first)
+	requireNoError(t, cluster.Resume(second.Name))
+	cluster.waitUntilReady()
 	requireStatusCode(t, sendHTTP(t, http.MethodGet, first.HTTPURL+"/readyz", "", ""), http.StatusOK)
 
 	startTime, terminated := time.Now(), make(chan error, 1)
