@@ -79,7 +79,7 @@ func TestArchivedRequestIDsStayUniqueThroughOutageReplacementAndRestore(t *testi
 	requireNoError(t, os.Truncate(filepath.Join(cluster.GetMember("voter-3").DataDirectory, "index/manifest"), 10))
 	cluster.restartAll()
 	for _, voter := range cluster.ListMembers().FilterByRole(service.RoleVoter) {
-		cluster.runCommand("transfer-leader", "--to", voter.Name)
+		cluster.transferLeadership("--to", voter.Name)
 		cluster.requireDuplicate("archived", offset)
 	}
 

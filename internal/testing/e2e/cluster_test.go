@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -105,6 +106,18 @@ func (c testCluster) findLeader() (leader string, replicas []string) {
 func (c testCluster) startCommand(arguments ...string) *testProcess {
 	return startProcess(c.t, append([]string{c.config.Executable}, arguments...), "GORACE=atexit_sleep_ms=0",
 		"QUORLOG_CLUSTER_FILE="+c.ManifestPath(), "QUORLOG_DIR="+c.config.GetAuthorityDirectory(), "QUORLOG_TIMEOUT="+waitTimeout.String())
+}
+
+// transferLeadership repeats `quorlog transfer-leader`, which is refused while the successor lags, as after a restart or on busy CPUs.
+func (c testCluster) transferLeadership(flags ...string) {
+	c.t.Helper()
+	waitUntil(c.t, func() error {
+		process := c.startCommand(append([]string{"transfer-leader"}, flags...)...)
+		if <-process.exited; !process.command.ProcessState.Success() {
+			return errors.New(process.readOutput())
+		}
+		return nil
+	})
 }
 
 func (c testCluster) runCommand(arguments ...string) (output string) {

@@ -79,7 +79,7 @@ func TestMemberIgnoresAMajorityOfSeedsInAForkWithAHigherTerm(t *testing.T) {
 		return status.Term
 	}
 	for getTerm(pair.other) <= getTerm(pair.own) {
-		pair.other.runCommand("transfer-leader")
+		pair.other.transferLeadership()
 	}
 	// --join accumulates, so these seven follow the five voters of own.
 	otherSeeds := []string{"--join", strings.Join(pair.other.ListMembers().ListAddresses(), ",")}
@@ -120,7 +120,7 @@ func TestCopyWithLateVoterForwardsNothingToOriginal(t *testing.T) {
 	copyDataDirectories(t, originalConfig, copyConfig)
 	original = startPlannedCluster(t, originalConfig)
 	for range 3 {
-		original.runCommand("transfer-leader") // An uplink prefers the leader with the higher term.
+		original.transferLeadership() // An uplink prefers the leader with the higher term.
 	}
 
 	requireNoError(t, copied.Restart(voters[:4]...))

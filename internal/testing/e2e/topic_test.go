@@ -59,7 +59,7 @@ func TestTopicsAndWritersSurviveRestartsAndARestore(t *testing.T) {
 	requireNoError(t, cluster.Wipe("voter-2"))
 	cluster.waitForStatus(hasRemoved(offset + 1))
 	cluster.restartAll()
-	cluster.runCommand("transfer-leader", "--to", "voter-2")
+	cluster.transferLeadership("--to", "voter-2")
 	requireState()
 
 	cluster.waitForStatus(hasArchived(cluster.appendFiller(1)))

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
-	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -103,7 +102,7 @@ func (c mixedCluster) upgradeUnderLoad(names []string) {
 		restartMember(c.currentBinary, name)
 	}
 	if leader, replicas := c.findLeader(); leader == lastName {
-		c.runCommand("transfer-leader", "--to", replicas[0])
+		c.transferLeadership("--to", replicas[0])
 	}
 	load.waitForProgressAfter(featureLevelObservation)
 	requireNoError(c.t, checkContains(c.runCommand("status"), fmt.Sprintf("[%q], run an older release", lastName)))
@@ -132,10 +131,7 @@ func (c mixedCluster) upgradeWithLostDisks() {
 	}
 	for _, leader := range []string{"voter-1", "voter-5"} {
 		for _, name := range []string{"voter-2", "voter-4"} {
-			// A transfer is refused while its successor lags, as after a restart.
-			waitUntil(c.t, func() error {
-				return exec.CommandContext(c.t.Context(), c.currentBinary, "transfer-leader", "--to", leader, "--cluster-file", c.ManifestPath()).Run()
-			})
+			c.transferLeadership("--to", leader)
 			requireNoError(c.t, c.Wipe(name))
 			c.waitUntilReady()
 			load.waitForProgress()
@@ -223,7 +219,7 @@ func (c mixedCluster) requireRestoreKeepsFeatureLevel(config localcluster.Config
 func (c mixedCluster) requireReleasedMembersAreRefused() {
 	c.appendFiller(1)
 	c.requireEqualLogs() // A replica outside the append's majority may not have stored any batch yet.
-	leader, replicas := c.findLeader()
+	_, replicas := c.findLeader()
 	c.requireReleasedVoterRefusesItsData(replicas[0])
 	oldNames := []string{"follower-1", "gateway-2", replicas[0]}
 	for _, name := range oldNames {
@@ -238,6 +234,7 @@ func (c mixedCluster) requireReleasedMembersAreRefused() {
 		requireStatusCode(c.t, sendHTTP(c.t, http.MethodGet, member.HTTPURL+"/v1/events?from=0", "", ""), http.StatusServiceUnavailable)
 	}
 	requireStatusCode(c.t, postEvent(c.t, c.GetMember("gateway-2"), "refused"), http.StatusServiceUnavailable)
+	leader, _ := c.findLeader()
 	c.waitForStatus(hasWarning(fmt.Sprintf("%q, are refused", oldNames)), leader)
 	c.appendFiller(1)
 
