@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -131,6 +132,7 @@ func (f *checkpointFixture) start() {
 	f.stop = func() {
 		cancel()
 		group.Wait()
+		synctest.Wait() // A cancelled read of the store outlives its caller.
 	}
 }
 
