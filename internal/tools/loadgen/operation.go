@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/backoff"
@@ -105,6 +106,9 @@ func (s *shard) finishAttempt(current operation, reply appendReply, now clock.In
 		Start: current.attemptStart, End: now, Append: current.number, Outcome: outcome, IsAltered: current.kind == kindAltered,
 		Offset: reply.receipt.Offset, EventCount: uint16(reply.receipt.Count), IsDuplicate: reply.receipt.Duplicate,
 	})
+	if code, isAnswer := errors.AsType[problem.Code](reply.err); isAnswer && outcome == checker.Refused && !slices.Contains(s.refusalCodes, code) {
+		s.refusalCodes = append(s.refusalCodes, code)
+	}
 	switch {
 	case !hasFailed:
 	case outcome == checker.Refused && s.isMixedOriginal(current) && current.attemptCount == 1 && s.random.Float64() < abandonShare:

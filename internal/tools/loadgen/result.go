@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/tools/checker"
 )
 
@@ -30,6 +31,8 @@ type Result struct {
 	// AbandonedCount counts the appends that a mixed workload did not retry after a refusal.
 	AbandonedCount      int `json:"abandoned_count,omitempty"`
 	RefusedAttemptCount int `json:"refused_attempt_count"`
+	// RefusalCodes has each code of those refusals at least once. It omits those of ProtocolClient.
+	RefusalCodes []problem.Code `json:"-"`
 	// UnknownAttemptCount includes the attempts that got no answer.
 	UnknownAttemptCount int `json:"unknown_attempt_count"`
 
@@ -127,6 +130,7 @@ func (g *Generator) addAttemptFigures(result *Result, record *checker.Record) {
 			result.FailedCount += s.failedCount
 		}
 		result.AbandonedCount += s.abandonedCount
+		result.RefusalCodes = append(result.RefusalCodes, s.refusalCodes...)
 		for delay := range s.sendDelays.All() {
 			sendDelays = append(sendDelays, *delay)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/tools/checker"
 )
@@ -39,6 +40,7 @@ type shard struct {
 	// openCount counts the operations in backlog, in delayed and in flight.
 	openCount                   int
 	failedCount, abandonedCount int
+	refusalCodes                []problem.Code
 	latestAcknowledgedArrival   clock.Instant
 	attempts                    checker.List[checker.Attempt]
 	samples                     checker.List[sample]
