@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/recycle"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
@@ -64,11 +65,14 @@ func (c *connection) collectAppend(frame transport.Frame) {
 	}
 	request.Append.ConnectionID = c.id
 	c.omitTrimmedPredecessor(&request.Append, request.ChainPosition)
-	chain.DetachIfDependent(&request.Append, request.ChainPosition)
+	var memory *recycle.Buffer
+	if !chain.DetachIfDependent(&request.Append, request.ChainPosition) {
+		memory = c.conn.RetainFrame()
+	}
 	group := c.collected
 	group.requests = append(group.requests, chain.Request{
 		Append: request.Append, Position: request.ChainPosition,
-		Deadline: group.arrivalTime.Add(request.Timeout), Callback: newAppendCall(c, request.ID).boundFinish,
+		Deadline: group.arrivalTime.Add(request.Timeout), Callback: newAppendCall(c, request.ID).boundFinish, Memory: memory,
 	})
 	if len(group.requests) == maxGroupedAppends {
 		c.submitAppends()

@@ -46,6 +46,7 @@ type connection struct {
 
 func (c *connection) serveRequests() error {
 	c.conn.SetReadSlots(c.server.readSlots)
+	c.conn.RecycleReads()
 	defer func() {
 		c.submitAppends()
 		c.conn.ReleaseReadSlot()
@@ -87,6 +88,7 @@ func (c *connection) serveFrame(frame transport.Frame) {
 		c.collectAppend(frame)
 	default:
 		c.submitAppends()
+		c.conn.RetainFrame() // A query may outlast the next read.
 		c.handleFrame(frame)
 	}
 	if !hasBufferedRequest {

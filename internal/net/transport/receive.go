@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/memory/recycle"
 )
 
 type receiver struct {
@@ -22,6 +23,10 @@ type receiver struct {
 	memory budget.Reservation
 	// remainingCopiedBytes is positive while frames get allocations of their own.
 	remainingCopiedBytes atomic.Int64
+
+	// recycled is nil, or holds the last frame and pending. See RecycleReads.
+	recycled      *recycle.Buffer
+	recyclesReads bool
 
 	scratchReader scratchReader
 	// readSlots is nil unless SetReadSlots was called.
@@ -50,6 +55,13 @@ func (c *Conn) SetReceiveLimit(payloadBytes int) { c.receiver.payloadLimit = pay
 // read, so a request that waits would keep up to 256 KiB of refused ones in memory, which no queue counts.
 // A server calls it, from any goroutine, whenever it refuses a request.
 func (c *Conn) CopyNextFrames() { c.receiver.remainingCopiedBytes.Store(copiedFrameBytes) }
+
+// RecycleReads makes each later frame valid only until the next Receive, unless RetainFrame is called for it.
+// Only the receiving goroutine may call the two.
+func (c *Conn) RecycleReads() { c.receiver.recyclesReads = true }
+
+// RetainFrame keeps the last frame valid until the result is released. The result may be nil.
+func (c *Conn) RetainFrame() *recycle.Buffer { return c.receiver.recycled.Retain() }
 
 // HasBufferedFrame reports whether Receive would return without reading the socket.
 // Receivers use it to flush once for all frames of one read.
@@ -81,7 +93,9 @@ func (c *Conn) receiveFrame() (Frame, error) {
 			}
 			return parseFrame(r.takePending(length))
 		}
-		if len(r.pending) > 0 && !r.reserveMemory(length) {
+		if len(r.pending) == 0 {
+			r.replaceRecycled(nil)
+		} else if !r.reserveMemory(length) {
 			return Frame{}, budget.ErrMemoryExhausted
 		}
 		if len(r.pending) > 0 && !hasFrameDeadline {
@@ -149,6 +163,20 @@ func (r *receiver) reallocatePending(read func([]byte) (int, error)) error {
 	defer scratch.returnToPool()
 	length := len(r.pending) + len(data)
 	r.allocatedBytes = max(length, min(getFrameLength(r.pending), growthFactor*length))
-	r.pending = append(append(make([]byte, 0, r.allocatedBytes), r.pending...), data...)
+	var recycled *recycle.Buffer
+	var memory []byte
+	if r.recyclesReads && r.allocatedBytes <= recycle.MaxBytes && r.remainingCopiedBytes.Load() <= 0 {
+		recycled = recycle.GetBuffer(r.allocatedBytes)
+		memory = recycled.Bytes[:0:r.allocatedBytes]
+	} else {
+		memory = make([]byte, 0, r.allocatedBytes)
+	}
+	r.pending = append(append(memory, r.pending...), data...)
+	r.replaceRecycled(recycled)
 	return nil
+}
+
+func (r *receiver) replaceRecycled(next *recycle.Buffer) {
+	r.recycled.Release()
+	r.recycled = next
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -100,6 +101,14 @@ func (c *Conn) queueFrame(kind Kind, payloadLength int, parts [][]byte) error {
 		s.chunks = append(s.chunks, part)
 	}
 	return nil
+}
+
+// QueueCopy is Queue that copies a payload of any length.
+func (c *Conn) QueueCopy(kind Kind, payload []byte) error {
+	if IsCopied(payload) {
+		return c.Queue(kind, payload)
+	}
+	return c.Queue(kind, slices.Collect(slices.Chunk(payload, copyThresholdBytes-1))...)
 }
 
 // IsCopied reports whether Queue copies part, so that the caller may reuse its memory.

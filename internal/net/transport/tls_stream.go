@@ -33,6 +33,7 @@ type ciphertextPipe struct {
 	// Conn carries the handshake.
 	net.Conn
 	isEstablished bool
+	records       recordCounter
 
 	// input is the part of inputScratch that the session has not read.
 	input        []byte
@@ -45,12 +46,15 @@ type ciphertextPipe struct {
 
 func (p *ciphertextPipe) Read(target []byte) (int, error) {
 	if !p.isEstablished {
-		return p.Conn.Read(target)
+		count, err := p.Conn.Read(target)
+		p.records.observeCiphertext(target[:count])
+		return count, err
 	}
 	if p.inputScratch == nil {
 		return 0, errNoCiphertext
 	}
 	count := copy(target, p.input)
+	p.records.observeCiphertext(target[:count])
 	if p.input = p.input[count:]; len(p.input) == 0 {
 		p.inputScratch.returnToPool()
 		p.input, p.inputScratch = nil, nil
@@ -128,9 +132,17 @@ func (s *tlsStream) readPlaintext(target []byte, readSocket func([]byte) (int, e
 			}
 		}
 		count, err := s.session.Read(target[length:])
+		length += count
 		s.mayHavePlaintext = !errors.Is(err, errNoCiphertext)
-		switch length += count; {
-		case err == nil && length < len(target):
+		if !s.mayHavePlaintext {
+			s.pipe.records.unreadCount = 0
+		} else if err == nil && length < len(target) {
+			// That read ended a record. After the last one, another would cost as much and find nothing.
+			s.pipe.records.unreadCount--
+			s.mayHavePlaintext = s.pipe.records.unreadCount > 0 || s.pipe.inputScratch != nil
+		}
+		switch {
+		case err == nil && length < len(target) && s.mayHavePlaintext:
 		case length > 0:
 			return length, nil // The session repeats a permanent error.
 		case s.mayHavePlaintext:

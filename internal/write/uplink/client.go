@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/recycle"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
@@ -58,7 +59,7 @@ type Client struct {
 	log CommittedLog
 
 	mutex     sync.Mutex
-	forwarder *forward.Forwarder[completion]
+	forwarder *forward.Forwarder[attemptToken]
 	peers     map[string]*voterPeer
 	table     voterTable
 	// leaderSeenAt is about when a leader was last known, or the start.
@@ -73,6 +74,12 @@ type Client struct {
 	// timer fires at timerDeadline, which is never after the deadline of forwarder. It is nil until Run.
 	timer         *rawtimer.Timer
 	timerDeadline clock.Instant
+}
+
+// attemptToken has the memory of chain.Request, or nil.
+type attemptToken struct {
+	completion
+	memory *recycle.Buffer
 }
 
 // completion receives an attempt's result.
@@ -95,7 +102,7 @@ func NewClient(config ClientConfig) *Client {
 		config:        config,
 		receiptKey:    receiptKey,
 		votersChanged: notify.NewSignal(),
-		forwarder:     forward.New[completion](forwarderConfig, clock.Now()),
+		forwarder:     forward.New[attemptToken](forwarderConfig, clock.Now()),
 		peers:         map[string]*voterPeer{},
 		relay:         relayPeer{targetChanged: notify.NewSignal()},
 		leaderSeenAt:  clock.Now(),
@@ -179,5 +186,7 @@ func (c *Client) GetEndOffset() event.Offset {
 }
 
 func (c *Client) submitOperation(operation forward.Operation, deadline time.Time, receiver completion) {
-	c.applyInput(func(now clock.Instant) { c.forwarder.Submit(now, operation, clock.FromTime(deadline), receiver) })
+	c.applyInput(func(now clock.Instant) {
+		c.forwarder.Submit(now, operation, clock.FromTime(deadline), attemptToken{completion: receiver})
+	})
 }

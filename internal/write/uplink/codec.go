@@ -242,10 +242,10 @@ var encoderPool = sync.Pool{New: func() any { return new(wire.Encoder) }}
 func queueMessage[Message any](conn *transport.Conn, kind transport.Kind, encode func(*wire.Encoder, Message), message Message) {
 	encoder := encoderPool.Get().(*wire.Encoder)
 	encode(encoder, message)
-	if conn.Queue(kind, encoder.Buffer) != nil && conn.Context().Err() == nil {
+	if conn.QueueCopy(kind, encoder.Buffer) != nil && conn.Context().Err() == nil {
 		conn.Abort()
 	}
-	if transport.IsCopied(encoder.Buffer) {
+	if cap(encoder.Buffer) <= maxPooledEncoderBytes {
 		encoder.Buffer = encoder.Buffer[:0]
 		encoderPool.Put(encoder)
 	}

@@ -12,7 +12,7 @@ import (
 
 // deferredWork is the part of the effects that runs after the mutex is released.
 type deferredWork struct {
-	effects forward.Effects[completion]
+	effects forward.Effects[attemptToken]
 	// blockConns has the connection of each block, or nil for localServer.
 	blockConns  []*transport.Conn
 	localServer *Server
@@ -20,6 +20,8 @@ type deferredWork struct {
 	localStep *localStep
 	isSending bool
 	flushes   []*transport.Conn
+	// releasesMemory is false if a copy of a finished append may still be read: by a local Leader, or by the goroutine that encodes an earlier step.
+	releasesMemory bool
 }
 
 var deferredWorkPool = sync.Pool{New: func() any { return new(deferredWork) }}
@@ -76,7 +78,7 @@ func (c *Client) performWork(work *deferredWork) {
 }
 
 func (c *Client) addressBlocksLocked(now clock.Instant, work *deferredWork) {
-	work.localServer = c.localServer
+	work.localServer, work.releasesMemory = c.localServer, c.localServer == nil && !c.steps.isSending
 	for i := range work.effects.Blocks {
 		send, conn := &work.effects.Blocks[i], c.relay.conn
 		if c.localServer != nil && send.Voter == c.config.Dialer.Identity.Name {
@@ -150,6 +152,9 @@ func (w *deferredWork) flushAndComplete() {
 	w.effects.PeerReplies.Deliver()
 	for i := range w.effects.Results {
 		result := &w.effects.Results[i]
+		if w.releasesMemory && result.Outcome.Problem == nil {
+			result.Token.memory.Release()
+		}
 		result.Token.complete(result.Outcome)
 	}
 	w.effects.Reset()

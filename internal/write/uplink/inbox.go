@@ -153,6 +153,6 @@ func (c *Client) applyInputLocked(now clock.Instant, input *inboxInput) {
 	for i := range input.requests {
 		request := &input.requests[i]
 		entry := block.Entry{Append: request.Append, ChainPosition: request.Position}
-		c.forwarder.SubmitAppend(now, &entry, clock.FromTime(request.Deadline), appendCompletion(request.Callback))
+		c.forwarder.SubmitAppend(now, &entry, clock.FromTime(request.Deadline), attemptToken{appendCompletion(request.Callback), request.Memory})
 	}
 }

@@ -25,12 +25,18 @@ func (c *Client) ServeRelay(conn *transport.Conn) {
 	}
 }
 
+// relaySender writes on the goroutine that has read the leader's reply. A relay has few gateways, and
+// a new goroutine for each write would grow its stack inside TLS.
+type relaySender struct{ blockSender }
+
+func (s relaySender) FlushReplies() { s.conn.Flush() }
+
 func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame) error {
 	switch frame.Kind {
 	case kindBlock:
 		return decodeBlockFrame(frame.Payload, func(received *block.Block) {
 			c.applyInput(func(now clock.Instant) {
-				c.forwarder.SubmitPeerBlock(now, conn.Peer().Name, received, blockSender{conn})
+				c.forwarder.SubmitPeerBlock(now, conn.Peer().Name, received, relaySender{blockSender{conn}})
 			})
 		})
 	case kindRelayPing:

@@ -215,7 +215,7 @@ func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *er
 func (s *Server) forwardRequest(conn *transport.Conn, request forward.Request) {
 	client, receiver := s.config.Client, &peerCompletion{conn: conn, id: request.ID}
 	client.applyInput(func(now clock.Instant) {
-		client.forwarder.SubmitForPeer(now, request.Operation, now.Add(request.Timeout), receiver)
+		client.forwarder.SubmitForPeer(now, request.Operation, now.Add(request.Timeout), attemptToken{completion: receiver})
 	})
 }
 

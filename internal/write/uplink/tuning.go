@@ -71,6 +71,8 @@ const (
 	minHandedOffResultCount = 128
 	// A caller with backlogAppendCount appends at once probably has more to read.
 	backlogAppendCount = 32
+	// maxPooledEncoderBytes covers a full step.
+	maxPooledEncoderBytes = 256 << 10
 	// maxConcurrentQueries bounds the goroutines that one connection occupies.
 	maxConcurrentQueries = 1024
 	// receiptKeyRetention is the least time for which a key outlasts its connection.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/recycle"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -13,6 +14,8 @@ type Request struct {
 	Position Position
 	Deadline time.Time
 	Callback service.AppendCallback
+	// Memory, unless nil, holds Append.Payload. The last appender may release it before Callback gets a receipt.
+	Memory *recycle.Buffer
 }
 
 // BulkAppender takes the appends of one read together, so that they share its locks.
