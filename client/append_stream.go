@@ -164,7 +164,7 @@ func (a *appendStream) findStopReason(now time.Time) error {
 	case a.producer != nil && first.state == stateSent:
 		return nil // The server or the watchdog ends the attempt, which may be a long upload.
 	case a.failure != nil:
-		return a.describeFailure()
+		return describeProducerFailure(a.failure)
 	case !now.Before(a.deadline):
 		return context.DeadlineExceeded
 	case first.state == stateWaiting && first.err != nil && !errors.Is(first.err, errSessionReplaced) &&
@@ -174,9 +174,9 @@ func (a *appendStream) findStopReason(now time.Time) error {
 	return nil
 }
 
-// describeFailure does not wrap failure, because its outcome belongs to another append.
-func (a *appendStream) describeFailure() error {
-	return fmt.Errorf("%w: %s", ErrProducerFailed, a.failure.Error())
+// describeProducerFailure does not wrap failure, because its outcome belongs to another append.
+func describeProducerFailure(failure error) error {
+	return fmt.Errorf("%w: %s", ErrProducerFailed, failure.Error())
 }
 
 type streamList = intrusive.List[appendStream]

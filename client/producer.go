@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,9 +33,17 @@ type Producer struct {
 	maxPendingBytes int64
 	capacity        *semaphore.Weighted
 
-	// The sender's mutex guards the remaining fields.
-	stream        appendStream
+	// The sender's mutex guards stream.
+	stream appendStream
+
+	// mutex guards the remaining fields, so that Append does not wait while the sender encodes. It is locked after the sender's.
+	mutex         sync.Mutex
 	lastRequestID string
+	// accepted holds the appends that are not in stream yet. Unless it is empty, the sender's inbox has addAcceptedLocked.
+	accepted []*pendingAppend
+	isClosed bool
+	// failure is a copy of the stream's.
+	failure error
 	// results holds the finished appends that await their callbacks, in order.
 	results []*pendingAppend
 	// isReporting is true while the goroutine that runs the callbacks exists.
@@ -77,37 +86,49 @@ func (p *Producer) AppendIf(ctx context.Context, requestID string, conditions Co
 	if err := p.capacity.Acquire(ctx, pending.cost); err != nil {
 		return newAppendError(requestID, false, err)
 	}
-	p.sender.mutex.Lock()
-	err = p.addAppendLocked(pending, time.Now())
-	p.sender.mutex.Unlock()
-	if err != nil {
+	if err := p.acceptAppend(pending); err != nil {
 		p.capacity.Release(pending.cost)
 		return newAppendError(requestID, false, err)
 	}
-	p.sender.startConsumer()
 	return nil
 }
 
-func (p *Producer) addAppendLocked(pending *pendingAppend, now time.Time) error {
-	stream := &p.stream
+func (p *Producer) acceptAppend(pending *pendingAppend) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	switch {
-	case stream.isClosed || p.sender.isClosed:
+	case p.isClosed || p.sender.isClosed.Load():
 		return ErrClosed
-	case stream.failure != nil:
-		return stream.describeFailure()
+	case p.failure != nil:
+		return describeProducerFailure(p.failure)
 	case pending.request.RequestID == p.lastRequestID:
 		return fmt.Errorf("%w: the request ID repeats that of the preceding append; use a new ID for each append", ErrInvalidRequest)
 	}
 	pending.request.After, p.lastRequestID, p.newest = p.lastRequestID, pending.request.RequestID, pending
-	if len(stream.queue) == 0 {
-		stream.startTime, stream.deadline, stream.retryTime = now, now.Add(p.sender.client.timeout), time.Time{}
+	if p.accepted = append(p.accepted, pending); len(p.accepted) == 1 {
+		p.sender.postAsync(p.addAcceptedLocked)
 	}
-	p.sender.addAppendLocked(stream, pending, now)
 	return nil
 }
 
-func (p *Producer) addResultLocked(finished *pendingAppend) {
-	p.results = append(p.results, finished)
+// addAcceptedLocked runs under the sender's mutex.
+func (p *Producer) addAcceptedLocked(now time.Time) {
+	p.mutex.Lock()
+	accepted := p.accepted
+	p.accepted = nil
+	p.mutex.Unlock()
+	stream := &p.stream
+	if len(stream.queue) == 0 {
+		stream.startTime, stream.deadline, stream.retryTime = now, now.Add(p.sender.client.timeout), time.Time{}
+	}
+	p.sender.addAppendsLocked(stream, now, accepted...)
+}
+
+// addResult takes the failure of the stream, or nil, with each finished append.
+func (p *Producer) addResult(finished *pendingAppend, failure error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.results, p.failure = append(p.results, finished), failure
 	if !p.isReporting {
 		p.isReporting = true
 		go p.reportResults()
@@ -130,8 +151,8 @@ func (p *Producer) reportResults() {
 
 // takeResults tells Flush about the appends in reported. If it returns none, the calling goroutine must end.
 func (p *Producer) takeResults(reported []*pendingAppend) (results []*pendingAppend) {
-	p.sender.mutex.Lock()
-	defer p.sender.mutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	for _, finished := range reported {
 		if finished.reported != nil {
 			close(finished.reported)
@@ -148,7 +169,7 @@ func (p *Producer) takeResults(reported []*pendingAppend) (results []*pendingApp
 // Flush waits until the callbacks of all earlier Append calls have returned. It returns the
 // error that stopped the producer, if any. If ctx ends first, the appends continue.
 func (p *Producer) Flush(ctx context.Context) error {
-	p.sender.mutex.Lock()
+	p.mutex.Lock()
 	var reported chan struct{}
 	if p.newest != nil {
 		if p.newest.reported == nil {
@@ -156,7 +177,7 @@ func (p *Producer) Flush(ctx context.Context) error {
 		}
 		reported = p.newest.reported
 	}
-	p.sender.mutex.Unlock()
+	p.mutex.Unlock()
 	if reported != nil {
 		select {
 		case <-reported:
@@ -164,15 +185,18 @@ func (p *Producer) Flush(ctx context.Context) error {
 			return fmt.Errorf("%w: appends are still pending: %w", ErrOutcomeUnknown, ctx.Err())
 		}
 	}
-	p.sender.mutex.Lock()
-	defer p.sender.mutex.Unlock()
-	return p.stream.failure
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.failure
 }
 
 // Close flushes until ctx ends, and then fails the remaining appends with [ErrClosed]. All
 // callbacks have returned when it does. It returns nil only if every accepted append is stored.
 func (p *Producer) Close(ctx context.Context) error {
 	_ = p.Flush(ctx) // The second Flush reports the result.
+	p.mutex.Lock()
+	p.isClosed = true
+	p.mutex.Unlock()
 	p.sender.run(func(now time.Time) {
 		p.stream.isClosed = true
 		p.sender.updateStreamLocked(&p.stream, now)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -16,6 +17,8 @@ import (
 type sender struct {
 	client *Client
 	inbox  senderInbox
+	// Stores of isClosed need the mutex.
+	isClosed atomic.Bool
 
 	mutex sync.Mutex
 	// A stream with an append to send is in one of these lists.
@@ -26,9 +29,9 @@ type sender struct {
 	// abandonmentAge is how long the last call that ended by its deadline or its context had lasted.
 	abandonmentAge time.Duration
 	// retryCount is the budget's balance. Beyond it, one retry may start at nextRetryTime.
-	retryCount             int
-	nextRetryTime          time.Time
-	isConnecting, isClosed bool
+	retryCount    int
+	nextRetryTime time.Time
+	isConnecting  bool
 }
 
 func newSender(client *Client) *sender {
@@ -52,22 +55,24 @@ func (s *sender) runAndUnlock(current *session, change func(now time.Time)) {
 // updateCallLocked follows the start of call and the end of its context, in either order.
 func (s *sender) updateCallLocked(call *appendCall, now time.Time) {
 	if call.pending.stream == nil {
-		s.addAppendLocked(&call.stream, &call.pending, now)
+		s.addAppendsLocked(&call.stream, now, &call.pending)
 	} else {
 		s.updateStreamLocked(&call.stream, now)
 	}
 }
 
-func (s *sender) addAppendLocked(stream *appendStream, pending *pendingAppend, now time.Time) {
-	pending.stream, pending.position = stream, stream.nextPosition
-	stream.nextPosition.Sequence++
-	stream.queue = append(stream.queue, pending)
+func (s *sender) addAppendsLocked(stream *appendStream, now time.Time, added ...*pendingAppend) {
+	for _, pending := range added {
+		pending.stream, pending.position = stream, stream.nextPosition
+		stream.nextPosition.Sequence++
+	}
+	stream.queue = append(stream.queue, added...)
 	s.updateStreamLocked(stream, now)
 }
 
 // updateStreamLocked follows every change of stream. It reports the finished appends, and selects the stream's list and timer.
 func (s *sender) updateStreamLocked(stream *appendStream, now time.Time) {
-	stream.isClosed = stream.isClosed || s.isClosed
+	stream.isClosed = stream.isClosed || s.isClosed.Load()
 	for len(stream.queue) > 0 && s.finishFirstLocked(stream, now) {
 		s.reportFirstLocked(stream, now)
 	}
@@ -145,7 +150,7 @@ func (s *sender) reportFirstLocked(stream *appendStream, now time.Time) {
 		_, stream.failure = first.getOutcome()
 	}
 	stream.startTime, stream.deadline, stream.delays = now, now.Add(s.client.timeout), retrySchedule{}
-	stream.producer.addResultLocked(first)
+	stream.producer.addResult(first, stream.failure)
 }
 
 // selectStreamLocked returns nil if no stream is ready. It takes calls in the order of their arrival, unless the
@@ -309,7 +314,7 @@ func (s *sender) startConnectingLocked() {
 // close ends the streams that have an append to send. The others end when their sessions do.
 func (s *sender) close() {
 	s.run(func(now time.Time) {
-		s.isClosed = true
+		s.isClosed.Store(true)
 		for _, list := range []*streamList{&s.readyCalls, &s.readyProducers, &s.delayed, &s.awaitingBudget} {
 			for list.GetFirst() != nil {
 				s.updateStreamLocked(list.GetFirst(), now)

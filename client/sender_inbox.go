@@ -8,7 +8,7 @@ import (
 // senderInbox takes changes to the sender from goroutines of which there may be thousands. The waiters of
 // a mutex would be a FIFO queue, in which every call of a backlog expires and behind which replies wait.
 type senderInbox struct {
-	// All results are applied before the newest operations of calls.
+	// All results, and the appends of producers, are applied before the newest operations of calls.
 	results, calls operationStack
 	// hasConsumer is true while a goroutine is responsible for both stacks.
 	hasConsumer atomic.Bool
@@ -42,8 +42,9 @@ func (s *sender) processInbox() {
 	}
 }
 
-// startConsumer is processInbox on another goroutine. The appends that a Producer adds meanwhile share a write.
-func (s *sender) startConsumer() {
+// postAsync runs change on another goroutine, and before the operations of calls. The appends that a Producer accepts meanwhile share a write.
+func (s *sender) postAsync(change func(now time.Time)) {
+	s.inbox.results.push(change)
 	if !s.inbox.hasConsumer.Swap(true) {
 		go s.consumeUntilEmpty()
 	}
