@@ -34,6 +34,9 @@ func (f *Forwarder[Token]) IsLeaderBusy(now clock.Instant) bool { return now < f
 func (f *Forwarder[Token]) GetStepInterval() time.Duration {
 	gap := f.arrivals.meanGap
 	interval := min(f.smoothedLatency/stepsPerLatency, fullStepCount*gap)
+	if f.arrivals.isRelaying {
+		interval = min(interval, maxRelayStepInterval)
+	}
 	if f.pending.count < minSteppedCount || interval < 2*gap {
 		return 0
 	}
@@ -42,15 +45,19 @@ func (f *Forwarder[Token]) GetStepInterval() time.Duration {
 
 // arrivalMeter measures the time between a member's appends, with those of its peers.
 type arrivalMeter struct {
-	intervalStart clock.Instant
-	count         int
-	meanGap       time.Duration
+	intervalStart    clock.Instant
+	count, peerCount int
+	meanGap          time.Duration
+	// isRelaying is true if most appends of the last interval came from peers.
+	isRelaying bool
 }
 
-func (m *arrivalMeter) observeAppends(now clock.Instant, count int) {
-	m.count += count
+func (m *arrivalMeter) observeAppends(now clock.Instant, count int, areFromPeer bool) {
+	if m.count += count; areFromPeer {
+		m.peerCount += count
+	}
 	if elapsed := now.Sub(m.intervalStart); elapsed >= arrivalInterval {
-		m.meanGap, m.intervalStart, m.count = elapsed/time.Duration(m.count), now, 0
+		*m = arrivalMeter{intervalStart: now, meanGap: elapsed / time.Duration(m.count), isRelaying: 2*m.peerCount > m.count}
 	}
 }
 

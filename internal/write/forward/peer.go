@@ -45,7 +45,7 @@ func (p *peerAppends[Token]) clearUnsent() {
 // for a block with IsIndirect, which is refused as NotLeader without a connection to the leader.
 func (f *Forwarder[Token]) SubmitPeerBlock(now clock.Instant, gateway string, received *block.Block, sender block.Sender) {
 	f.peers.maxInFlightBytes = max(f.peers.maxInFlightBytes, received.InFlightBytes)
-	f.arrivals.observeAppends(now, len(received.Entries))
+	f.arrivals.observeAppends(now, len(received.Entries), true)
 	for i := range received.Entries {
 		a := f.pending.create(now, KindAppend, received.GetDeadline(&received.Entries[i], now))
 		a.entry, a.isForPeer, a.peer, a.peerID = received.Entries[i], true, sender, received.FirstID+block.ID(i)

@@ -79,3 +79,16 @@ func TestAppendOfAPeerGoesOnlyToTheLeaderItself(t *testing.T) {
 	h.connectVoter("a", makeView(1, "a"))
 	h.requireSends("a", "x")
 }
+
+func TestRelayHasShorterStepsThanAGatewayWithItsRate(t *testing.T) {
+	const gap = 500 * time.Microsecond
+	h := newConnectedHarness(t)
+	h.fitLatency("a", 9*time.Millisecond)
+	for range 3 * arrivalInterval / gap {
+		h.now = h.now.Add(gap)
+		h.submitPeerBlock("gateway", time.Minute)
+	}
+	if interval := h.GetStepInterval(); interval != maxRelayStepInterval {
+		t.Errorf("the interval is %s, expected %s", interval, maxRelayStepInterval)
+	}
+}

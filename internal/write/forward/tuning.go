@@ -42,6 +42,8 @@ const (
 	stepsPerLatency = 3
 	// maxStepInterval bounds the latency that a step adds.
 	maxStepInterval = 6 * time.Millisecond
+	// maxRelayStepInterval replaces it on a relay, whose appends may have waited for a step of their gateway too.
+	maxRelayStepInterval = 1500 * time.Microsecond
 	// A step of fullStepCount appends spreads its fixed cost and compresses well. The rate is measured over arrivalInterval.
 	fullStepCount   = 48
 	arrivalInterval = 100 * time.Millisecond
