@@ -15,7 +15,7 @@ import (
 var errLeadershipDisputed = errors.New("other voters report that this name leads, and the connected process does not")
 
 // voterTable is where the voters listen. A voter takes it from its own replica. Any other member takes
-// the highest generation of each slot from the members that follow a leader. Client.mutex guards it.
+// the highest generation of each slot from the members that follow a leader. dispatcher.mutex guards it.
 type voterTable struct {
 	assignments service.VoterAssignments
 	// isConfirmed is false while assignments is from a member without a leader, which may be on a clone's disk.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 func (c *testCluster) moveVoter(previousName, name string) {
@@ -47,7 +48,7 @@ func TestTableKeepsTheHighestGenerationThatCameWithALeader(t *testing.T) {
 	newTable := func(firstGeneration uint32, firstAddress string, secondGeneration uint32, secondAddress string) service.VoterAssignments {
 		return service.VoterAssignments{{Name: "a", Generation: firstGeneration, Address: firstAddress}, {Name: "b", Generation: secondGeneration, Address: secondAddress}}
 	}
-	client := NewClient(ClientConfig{})
+	client := NewClient(ClientConfig{Dialer: transport.Dialer{Identity: new(transport.Identity)}})
 	for index, step := range []struct {
 		stated, expected service.VoterAssignments
 		version3Voters   []service.Endpoint

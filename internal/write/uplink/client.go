@@ -4,19 +4,12 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
-	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/memory/recycle"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/detect/slowgateway"
-	"github.com/quorlog/quorlog/internal/net/rawtimer"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/write/block"
 	"github.com/quorlog/quorlog/internal/write/forward"
@@ -44,70 +37,35 @@ type ClientConfig struct {
 	Logger            *slog.Logger
 }
 
-// Client is a member's path to the leader. It implements service.Appender,
-// service.RequestFinder and service.CommitConfirmer, and is safe for concurrent use.
+// Client is a member's path to the leader. It implements service.Appender, service.RequestFinder and service.CommitConfirmer,
+// and is safe for concurrent use. Its own methods decide which voters are dialed and trusted.
 type Client struct {
+	*dispatcher
+	querier
+	relay         relayLink
 	config        ClientConfig
 	receiptKey    block.ReceiptKey
 	votersChanged notify.Signal
-	confirmations confirmationRounds
-	inbox         inbox
-	localSteps    localStepQueue
-	// logStart is nil until the log is trimmed.
-	logStart atomic.Pointer[event.LogPosition]
 	// log is nil until SetLog.
 	log CommittedLog
 
-	mutex     sync.Mutex
-	forwarder *forward.Forwarder[attemptToken]
-	peers     map[string]*voterPeer
-	table     voterTable
+	// dispatcher.mutex guards the remaining fields.
+	table voterTable
 	// leaderSeenAt is about when a leader was last known, or the start.
 	leaderSeenAt clock.Instant
-	relay        relayPeer
-	steps        stepState
-	// localServer is nil except on a voter, whose own blocks take no connection.
-	localServer *Server
-	verdict     slowgateway.HealthStatus
+	verdict      slowgateway.HealthStatus
 	// slowEvidence is the last argument of ReportSlowness.
 	slowEvidence string
-	// timer fires at timerDeadline, which is never after the deadline of forwarder. It is nil until Run.
-	timer         *rawtimer.Timer
-	timerDeadline clock.Instant
 }
-
-// attemptToken has the memory of chain.Request, or nil.
-type attemptToken struct {
-	completion
-	memory *recycle.Buffer
-}
-
-// completion receives an attempt's result.
-type completion interface{ complete(forward.Outcome) }
-
-type appendCompletion service.AppendCallback
-
-func (f appendCompletion) complete(outcome forward.Outcome) { f(outcome.Receipt, outcome.Err()) }
-
-type outcomeCompletion func(forward.Outcome)
-
-func (f outcomeCompletion) complete(outcome forward.Outcome) { f(outcome) }
 
 // NewClient returns a Client that holds requests until Run has connected it.
 func NewClient(config ClientConfig) *Client {
-	receiptKey := generateReceiptKey()
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, forward.DefaultMaxPendingBytes)
-	forwarderConfig := forward.Config{MaxPendingBytes: config.MaxPendingBytes, ClientWindowBytes: config.ClientWindowBytes, Seed: rand.Uint64(), ReceiptKey: receiptKey}
-	return &Client{
-		config:        config,
-		receiptKey:    receiptKey,
-		votersChanged: notify.NewSignal(),
-		forwarder:     forward.New[attemptToken](forwarderConfig, clock.Now()),
-		peers:         map[string]*voterPeer{},
-		relay:         relayPeer{targetChanged: notify.NewSignal()},
-		leaderSeenAt:  clock.Now(),
-		steps:         stepState{due: notify.NewSignal()},
-	}
+	c := &Client{config: config, receiptKey: generateReceiptKey(), votersChanged: notify.NewSignal(), leaderSeenAt: clock.Now()}
+	c.dispatcher = newDispatcher(&config, c.receiptKey)
+	c.querier.submitOperation = c.dispatcher.submitOperation
+	c.relay = relayLink{dispatcher: c.dispatcher, config: &c.config, targetChanged: notify.NewSignal()}
+	return c
 }
 
 // SetLog must precede Run, and is required on a voter.
@@ -115,78 +73,22 @@ func (c *Client) SetLog(log CommittedLog) { c.log = log }
 
 // Run keeps a connection to every voter until ctx ends. It then fails the pending requests.
 func (c *Client) Run(ctx context.Context) {
-	if err := c.maintainConnections(ctx); err != nil {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer c.Close()
+	if err := c.startTimers(ctx, &goroutines); err != nil {
 		c.config.Logger.Error("the uplink stopped", "error", err)
-		c.Close()
+		return
 	}
-}
-
-func (c *Client) maintainConnections(ctx context.Context) error {
-	timer, err := rawtimer.New(c.handleTimer)
-	if err != nil {
-		return err
-	}
-	defer timer.Close()
-	pacer, err := rawtimer.NewPacer()
-	if err != nil {
-		return err
-	}
-	defer pacer.Close()
-	c.applyInput(func(clock.Instant) { c.timer, c.timerDeadline = timer, clock.Never })
-	timer.Reset(0)
-	var peers sync.WaitGroup
-	defer peers.Wait()
-	peers.Go(func() { c.maintainRelayConnection(ctx) })
-	peers.Go(func() { c.runSteps(ctx, pacer) })
-	c.RefreshVoters()
-	for {
+	goroutines.Go(func() { c.relay.maintainConnection(ctx) })
+	for c.RefreshVoters(); ; c.updatePeers(ctx, &goroutines) {
 		select {
 		case <-c.votersChanged:
-			c.updatePeers(ctx, &peers)
 		case <-ctx.Done():
-			c.Close()
-			return nil
+			return
 		}
 	}
 }
 
-func (c *Client) handleTimer() {
-	c.applyInput(func(now clock.Instant) {
-		c.timerDeadline = clock.Never
-		c.forwarder.ProbeKernels(now, c.getKernelSilence)
-		c.forwarder.Tick(now)
-	})
-}
-
-// Close fails the pending requests and all later ones. An append that may commit gets problem.OutcomeUnknown.
-func (c *Client) Close() { c.applyInput(func(now clock.Instant) { c.forwarder.Close(now) }) }
-
 // RefreshVoters makes the client redial disconnected voters at once. It never blocks.
 func (c *Client) RefreshVoters() { c.votersChanged.Notify() }
-
-// Append implements service.Appender. An append that was resent after a failure can get
-// Receipt.Duplicate from its own first copy; see the outcomes in package forward.
-func (c *Client) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
-	c.AppendInChain(request, chain.Position{}, deadline, callback)
-}
-
-// GetLeadership returns what the voters have announced. It names a leader only while this member
-// can reach it, directly or through another voter.
-func (c *Client) GetLeadership() service.Leadership {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.forwarder.GetLeadership()
-}
-
-// GetEndOffset returns the end of the committed log, as far as announcements and receipts show it.
-func (c *Client) GetEndOffset() event.Offset {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.forwarder.GetEndOffset()
-}
-
-func (c *Client) submitOperation(operation forward.Operation, deadline time.Time, receiver completion) {
-	c.applyInput(func(now clock.Instant) {
-		c.forwarder.Submit(now, operation, clock.FromTime(deadline), attemptToken{completion: receiver})
-	})
-}

@@ -27,99 +27,99 @@ type deferredWork struct {
 var deferredWorkPool = sync.Pool{New: func() any { return new(deferredWork) }}
 
 // applyInput runs input under the mutex, and then performs the forwarder's effects.
-func (c *Client) applyInput(input func(now clock.Instant)) {
-	c.mutex.Lock()
+func (d *dispatcher) applyInput(input func(now clock.Instant)) {
+	d.mutex.Lock()
 	now := clock.Now()
 	input(now)
-	c.unlockAndPerform(now, c.requestStepLocked(now))
+	d.unlockAndPerform(now, d.requestStepLocked(now))
 }
 
 // unlockAndPerform first forms blocks if hasStep is set.
-func (c *Client) unlockAndPerform(now clock.Instant, hasStep bool) {
-	work := c.takeWorkLocked(now, hasStep)
-	c.mutex.Unlock()
+func (d *dispatcher) unlockAndPerform(now clock.Instant, hasStep bool) {
+	work := d.takeWorkLocked(now, hasStep)
+	d.mutex.Unlock()
 	if work != nil {
-		c.performWork(work)
+		d.performWork(work)
 	}
 }
 
 // takeWorkLocked returns nil if the forwarder has no effects.
-func (c *Client) takeWorkLocked(now clock.Instant, hasStep bool) *deferredWork {
+func (d *dispatcher) takeWorkLocked(now clock.Instant, hasStep bool) *deferredWork {
 	if hasStep {
-		c.steps.lastStepAt = now
-		c.forwarder.FormBlocks(now)
+		d.steps.lastStepAt = now
+		d.forwarder.FormBlocks(now)
 	}
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
-	if deadline := c.forwarder.NextDeadline(); deadline < c.timerDeadline && c.timer != nil {
-		c.timerDeadline = deadline
-		c.timer.Reset(deadline.Sub(now))
+	if deadline := d.forwarder.NextDeadline(); deadline < d.timerDeadline && d.timer != nil {
+		d.timerDeadline = deadline
+		d.timer.Reset(deadline.Sub(now))
 	}
-	if !c.forwarder.HasEffects() {
+	if !d.forwarder.HasEffects() {
 		return nil
 	}
 	work := deferredWorkPool.Get().(*deferredWork)
-	c.forwarder.TakeEffects(&work.effects)
-	c.addressBlocksLocked(now, work)
-	c.queueMessagesLocked(now, work)
+	d.forwarder.TakeEffects(&work.effects)
+	d.addressBlocksLocked(now, work)
+	d.queueMessagesLocked(now, work)
 	return work
 }
 
-func (c *Client) performWork(work *deferredWork) {
-	work.sendBlocks(localSender{c})
+func (d *dispatcher) performWork(work *deferredWork) {
+	work.sendBlocks(localSender{d})
 	if work.localStep != nil {
-		c.localSteps.finishStep(work.localStep)
+		d.localSteps.finishStep(work.localStep)
 	}
 	if work.isSending {
-		c.finishSending()
+		d.finishSending()
 	}
 	c.refuseVersion3Conditions(work)
 	work.flushAndComplete()
 	deferredWorkPool.Put(work)
 }
 
-func (c *Client) addressBlocksLocked(now clock.Instant, work *deferredWork) {
-	work.localServer, work.releasesMemory = c.localServer, c.localServer == nil && !c.steps.isSending
+func (d *dispatcher) addressBlocksLocked(now clock.Instant, work *deferredWork) {
+	work.localServer, work.releasesMemory = d.localServer, d.localServer == nil && !d.steps.isSending
 	for i := range work.effects.Blocks {
-		send, conn := &work.effects.Blocks[i], c.relay.conn
-		if c.localServer != nil && send.Voter == c.config.Dialer.Identity.Name {
+		send, conn := &work.effects.Blocks[i], d.relayConn
+		if d.localServer != nil && send.Voter == d.memberName {
 			conn, send.Block.SendTime = nil, now
-		} else if peer := c.peers[send.Voter]; peer != nil {
+		} else if peer := d.peers[send.Voter]; peer != nil {
 			conn, send.Block.SendTime = peer.conn, peer.clock.convertTime(now)
 		}
 		work.blockConns = append(work.blockConns, conn)
 		if conn != nil || send.Block.IsIndirect {
-			work.isSending, c.steps.isSending = true, true
+			work.isSending, d.steps.isSending = true, true
 		} else if work.localStep == nil {
-			work.localStep = c.localSteps.addStep()
+			work.localStep = d.localSteps.addStep()
 		}
 	}
 }
 
-func (c *Client) queueMessagesLocked(now clock.Instant, work *deferredWork) {
+func (d *dispatcher) queueMessagesLocked(now clock.Instant, work *deferredWork) {
 	effects := &work.effects
 	for i := range effects.Sends {
-		conn := c.peers[effects.Sends[i].Voter].conn
+		conn := d.peers[effects.Sends[i].Voter].conn
 		queueMessage(conn, kindRequest, encodeRequest, effects.Sends[i].Request)
 		work.addFlush(conn)
 	}
 	if effects.PingsRelay {
-		queueMessage(c.relay.conn, kindRelayPing, encodeInstant, now)
-		work.addFlush(c.relay.conn)
+		queueMessage(d.relayConn, kindRelayPing, encodeInstant, now)
+		work.addFlush(d.relayConn)
 	}
 	if effects.ClosesRelay {
-		c.relay.conn.Abort()
+		d.relayConn.Abort()
 	}
 	pingKind := kindPing
 	if effects.ArePingsUrgent {
 		pingKind = kindUrgentPing
 	}
 	for _, voter := range effects.Pings {
-		conn := c.peers[voter].conn
+		conn := d.peers[voter].conn
 		_ = conn.Queue(pingKind) // A ping that cannot be queued is unanswered, which ends the connection.
 		work.addFlush(conn)
 	}
 	for _, voter := range effects.Redials {
-		c.peers[voter].disconnect(errStalled)
+		d.peers[voter].disconnect(errStalled)
 	}
 }
 
@@ -163,8 +163,8 @@ func (w *deferredWork) flushAndComplete() {
 	w.flushes, w.blockConns, w.localServer, w.localStep, w.isSending = w.flushes[:0], w.blockConns[:0], nil, nil, false
 }
 
-func (c *Client) setLocalServer(server *Server) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.localServer = server
+func (d *dispatcher) setLocalServer(server *Server) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.localServer = server
 }

@@ -20,12 +20,12 @@ func TestMemoryOfAnAppendIsReusedOnlyWhenNothingCanReadIt(t *testing.T) {
 		"a local leader may read it":  {localServer: new(Server)},
 		"the caller may append again": {outcome: forward.Outcome{Problem: &problem.Error{Code: problem.Overloaded}}},
 	} {
-		client, isReused := NewClient(ClientConfig{}), false
-		client.localServer, client.steps.isSending = test.localServer, test.isSending
+		driver, isReused := new(dispatcher), false
+		driver.localServer, driver.steps.isSending = test.localServer, test.isSending
 		// A pool may drop any buffer.
 		for range 1000 {
 			work, memory := new(deferredWork), recycle.GetBuffer(1)
-			client.addressBlocksLocked(clock.Now(), work)
+			driver.addressBlocksLocked(clock.Now(), work)
 			token := attemptToken{outcomeCompletion(func(forward.Outcome) {}), memory}
 			work.effects.Results = []forward.Result[attemptToken]{{Token: token, Outcome: test.outcome}}
 			work.flushAndComplete()

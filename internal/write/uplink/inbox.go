@@ -13,7 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/write/block"
 )
 
-// inbox takes the frequent inputs of many goroutines while Client.mutex is locked. Waiting for it would form a convoy: once
+// inbox takes the frequent inputs of many goroutines while dispatcher.mutex is locked. Waiting for it would form a convoy: once
 // one goroutine has waited 1 ms, sync.Mutex passes ownership in order, and each input costs a wake-up. See journal/decisions/blocks.md.
 type inbox struct {
 	newest atomic.Pointer[inboxInput]
@@ -44,115 +44,115 @@ func (b *inbox) takeAll() (oldest *inboxInput) {
 }
 
 // AppendInChain implements chain.Appender.
-func (c *Client) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
-	c.AppendAll([]chain.Request{{Append: request, Position: position, Deadline: deadline, Callback: callback}})
+func (d *dispatcher) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	d.AppendAll([]chain.Request{{Append: request, Position: position, Deadline: deadline, Callback: callback}})
 }
 
 // AppendAll implements chain.BulkAppender. The appends of one goroutine keep their order.
 // While the inbox is full it delays its caller, so that the backlog stays in the clients' sockets.
-func (c *Client) AppendAll(requests []chain.Request) {
+func (d *dispatcher) AppendAll(requests []chain.Request) {
 	// A reader with a backlog never blocks. Replies and writes would get one turn for each time slice of all such readers, and appends would expire here.
 	if len(requests) >= backlogAppendCount {
 		defer runtime.Gosched()
 	}
-	if c.tryInput(&inboxInput{requests: requests}) {
+	if d.tryInput(&inboxInput{requests: requests}) {
 		return
 	}
 	// On one thread the holder of the mutex was preempted, and the other readers would fill the inbox before it runs again.
 	if len(requests) >= backlogAppendCount && runtime.GOMAXPROCS(0) == 1 {
-		c.applyInput(func(now clock.Instant) {
-			c.applyInputsLocked(now, c.inbox.takeAll())
-			c.applyInputLocked(now, &inboxInput{requests: requests})
+		d.applyInput(func(now clock.Instant) {
+			d.applyInputsLocked(now, d.inbox.takeAll())
+			d.applyInputLocked(now, &inboxInput{requests: requests})
 		})
 		return
 	}
-	for c.inbox.byteCount.Load() >= maxInboxBytes {
+	for d.inbox.byteCount.Load() >= maxInboxBytes {
 		time.Sleep(fullInboxDelay)
 	}
 	added := &inboxInput{requests: slices.Clone(requests)}
 	for i := range requests {
 		added.byteCount += int64(block.GetCost(&requests[i].Append))
 	}
-	c.queueInput(added)
+	d.queueInput(added)
 }
 
 // localSender is the block.Sender of the blocks that a voter sends to itself.
-type localSender struct{ client *Client }
+type localSender struct{ dispatcher *dispatcher }
 
 func (s localSender) QueueReply(reply *block.Reply) {
 	input := inboxInput{reply: *reply}
 	// No link is involved, so a wait for a CPU or for the mutex must not count as its queue.
 	input.reply.Residence = block.MaxTimeout
-	if !s.client.tryInput(&input) {
+	if !s.dispatcher.tryInput(&input) {
 		input.reply.Runs = slices.Clone(reply.Runs)
-		s.client.queueInput(new(input))
+		s.dispatcher.queueInput(new(input))
 	}
 }
 
 func (localSender) FlushReplies() {}
 
 // tryInput applies input, after those in the inbox, unless that needs a wait.
-func (c *Client) tryInput(input *inboxInput) (isApplied bool) {
-	if c.inbox.hasDrainer.Load() || !c.mutex.TryLock() {
+func (d *dispatcher) tryInput(input *inboxInput) (isApplied bool) {
+	if d.inbox.hasDrainer.Load() || !d.mutex.TryLock() {
 		return false
 	}
 	now := clock.Now()
-	c.applyInputsLocked(now, c.inbox.takeAll())
-	c.applyInputLocked(now, input)
-	c.unlockAndPerform(now, c.requestStepLocked(now))
+	d.applyInputsLocked(now, d.inbox.takeAll())
+	d.applyInputLocked(now, input)
+	d.unlockAndPerform(now, d.requestStepLocked(now))
 	return true
 }
 
-func (c *Client) queueInput(added *inboxInput) {
-	c.inbox.byteCount.Add(added.byteCount)
+func (d *dispatcher) queueInput(added *inboxInput) {
+	d.inbox.byteCount.Add(added.byteCount)
 	for isAdded := false; !isAdded; {
-		added.next = c.inbox.newest.Load()
-		isAdded = c.inbox.newest.CompareAndSwap(added.next, added)
+		added.next = d.inbox.newest.Load()
+		isAdded = d.inbox.newest.CompareAndSwap(added.next, added)
 	}
-	if !c.inbox.hasDrainer.Swap(true) {
-		go c.drainInbox()
+	if !d.inbox.hasDrainer.Swap(true) {
+		go d.drainInbox()
 	}
 }
 
 // drainInbox leaves the effects to other goroutines, and lasts while inputs arrive. The forwarder's state
 // thereby stays in the cache of one core, and a step follows each full block while its appends are still there.
-func (c *Client) drainInbox() {
+func (d *dispatcher) drainInbox() {
 	for {
-		c.mutex.Lock()
-		oldest, now := c.inbox.takeAll(), clock.Now()
+		d.mutex.Lock()
+		oldest, now := d.inbox.takeAll(), clock.Now()
 		for input := oldest; input != nil; input = input.next {
-			c.applyInputLocked(now, input)
-			if input.next == nil || c.forwarder.IsStepFull() || c.forwarder.GetResultCount() >= minHandedOffResultCount {
-				if work := c.takeWorkLocked(now, c.requestStepLocked(now)); work != nil {
-					go c.performWork(work)
+			d.applyInputLocked(now, input)
+			if input.next == nil || d.forwarder.IsStepFull() || d.forwarder.GetResultCount() >= minHandedOffResultCount {
+				if work := d.takeWorkLocked(now, d.requestStepLocked(now)); work != nil {
+					go d.performWork(work)
 				}
 				now = clock.Now()
 			}
 		}
-		c.mutex.Unlock()
-		if c.inbox.newest.Load() == nil {
+		d.mutex.Unlock()
+		if d.inbox.newest.Load() == nil {
 			// An input that was added before this store has started no drainer.
-			c.inbox.hasDrainer.Store(false)
-			if c.inbox.newest.Load() == nil || c.inbox.hasDrainer.Swap(true) {
+			d.inbox.hasDrainer.Store(false)
+			if d.inbox.newest.Load() == nil || d.inbox.hasDrainer.Swap(true) {
 				return
 			}
 		}
 	}
 }
 
-func (c *Client) applyInputsLocked(now clock.Instant, oldest *inboxInput) {
+func (d *dispatcher) applyInputsLocked(now clock.Instant, oldest *inboxInput) {
 	for input := oldest; input != nil; input = input.next {
-		c.applyInputLocked(now, input)
+		d.applyInputLocked(now, input)
 	}
 }
 
-func (c *Client) applyInputLocked(now clock.Instant, input *inboxInput) {
+func (d *dispatcher) applyInputLocked(now clock.Instant, input *inboxInput) {
 	if len(input.reply.Runs) > 0 {
-		c.forwarder.ReceiveBlockReply(now, c.config.Dialer.Identity.Name, &input.reply)
+		d.forwarder.ReceiveBlockReply(now, d.memberName, &input.reply)
 	}
 	for i := range input.requests {
 		request := &input.requests[i]
 		entry := block.Entry{Append: request.Append, ChainPosition: request.Position}
-		c.forwarder.SubmitAppend(now, &entry, clock.FromTime(request.Deadline), attemptToken{appendCompletion(request.Callback), request.Memory})
+		d.forwarder.SubmitAppend(now, &entry, clock.FromTime(request.Deadline), attemptToken{appendCompletion(request.Callback), request.Memory})
 	}
 }

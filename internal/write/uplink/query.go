@@ -3,9 +3,9 @@ package uplink
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -35,22 +35,30 @@ func (q *query) waitForOutcome(ctx context.Context) (forward.Outcome, error) {
 	}
 }
 
+// querier sends the requests other than appends, and keeps what their replies state about the log's start.
+type querier struct {
+	submitOperation func(operation forward.Operation, deadline time.Time, receiver completion)
+	confirmations   confirmationRounds
+	// logStart is nil until the log is trimmed.
+	logStart atomic.Pointer[event.LogPosition]
+}
+
 // FindRequest implements service.RequestFinder. It waits at most service.DefaultTimeout.
-func (c *Client) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
-	return c.runLookup(ctx, forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: requestID}})
+func (q *querier) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
+	return q.runLookup(ctx, forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: requestID}})
 }
 
 // FindRequestAt implements service.OffsetFinder. It waits at most service.DefaultTimeout.
-func (c *Client) FindRequestAt(ctx context.Context, requestID string, expectedOffset event.Offset) (event.Receipt, error) {
-	return c.runLookup(ctx, forward.Operation{Kind: forward.KindFindRequestAt, Append: event.Append{RequestID: requestID}, ExpectedOffset: expectedOffset})
+func (q *querier) FindRequestAt(ctx context.Context, requestID string, expectedOffset event.Offset) (event.Receipt, error) {
+	return q.runLookup(ctx, forward.Operation{Kind: forward.KindFindRequestAt, Append: event.Append{RequestID: requestID}, ExpectedOffset: expectedOffset})
 }
 
-func (c *Client) runLookup(ctx context.Context, operation forward.Operation) (event.Receipt, error) {
+func (q *querier) runLookup(ctx context.Context, operation forward.Operation) (event.Receipt, error) {
 	if err := event.ValidateRequestID("request ID", operation.Append.RequestID); err != nil {
 		return event.Receipt{}, err
 	}
 	lookup := newQuery()
-	c.submitOperation(operation, time.Now().Add(service.DefaultTimeout), lookup)
+	q.submitOperation(operation, time.Now().Add(service.DefaultTimeout), lookup)
 	outcome, err := lookup.waitForOutcome(ctx)
 	return outcome.Receipt, err
 }
@@ -65,13 +73,13 @@ type confirmationRounds struct {
 }
 
 // ConfirmCommit implements service.CommitConfirmer. A round waits at most service.DefaultTimeout.
-func (c *Client) ConfirmCommit(ctx context.Context) (event.LogPosition, error) {
-	outcome, err := c.joinConfirmationRound(ctx)
+func (q *querier) ConfirmCommit(ctx context.Context) (event.LogPosition, error) {
+	outcome, err := q.joinConfirmationRound(ctx)
 	return outcome.Commit, err
 }
 
-func (c *Client) joinConfirmationRound(ctx context.Context) (forward.Outcome, error) {
-	rounds := &c.confirmations
+func (q *querier) joinConfirmationRound(ctx context.Context) (forward.Outcome, error) {
+	rounds := &q.confirmations
 	rounds.mutex.Lock()
 	if rounds.next == nil {
 		rounds.next = newQuery()
@@ -80,13 +88,13 @@ func (c *Client) joinConfirmationRound(ctx context.Context) (forward.Outcome, er
 	rounds.isInFlight = true
 	rounds.mutex.Unlock()
 	if !wasInFlight {
-		c.sendNextRound()
+		q.sendNextRound()
 	}
 	return round.waitForOutcome(ctx)
 }
 
-func (c *Client) sendNextRound() {
-	rounds := &c.confirmations
+func (q *querier) sendNextRound() {
+	rounds := &q.confirmations
 	rounds.mutex.Lock()
 	round := rounds.next
 	rounds.next, rounds.isInFlight = nil, round != nil
@@ -95,30 +103,23 @@ func (c *Client) sendNextRound() {
 		return
 	}
 	deadline := time.Now().Add(service.DefaultTimeout)
-	c.submitOperation(forward.Operation{Kind: forward.KindConfirmCommit}, deadline, outcomeCompletion(func(outcome forward.Outcome) {
+	q.submitOperation(forward.Operation{Kind: forward.KindConfirmCommit}, deadline, outcomeCompletion(func(outcome forward.Outcome) {
 		if outcome.LogStart != nil {
-			c.ObserveLogStart(*outcome.LogStart)
+			q.ObserveLogStart(*outcome.LogStart)
 		}
 		round.complete(outcome)
-		c.sendNextRound()
+		q.sendNextRound()
 	}))
 }
 
 // CallState implements logstate.Caller. It waits at most service.DefaultTimeout.
-func (c *Client) CallState(ctx context.Context, request []byte) ([]byte, error) {
+func (q *querier) CallState(ctx context.Context, request []byte) ([]byte, error) {
 	deadline := time.Now().Add(service.DefaultTimeout)
 	if contextDeadline, ok := ctx.Deadline(); ok && contextDeadline.Before(deadline) {
 		deadline = contextDeadline
 	}
 	call := newQuery()
-	c.submitOperation(forward.Operation{Kind: forward.KindState, Append: event.Append{Payload: request}}, deadline, call)
+	q.submitOperation(forward.Operation{Kind: forward.KindState, Append: event.Append{Payload: request}}, deadline, call)
 	outcome, err := call.waitForOutcome(ctx)
 	return []byte(outcome.Document), err
-}
-
-// IsRefusing reports whether every new request is refused at once, for lack of a quorum or after Close.
-func (c *Client) IsRefusing() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.forwarder.IsRefusing(clock.Now())
 }

@@ -13,7 +13,7 @@ import (
 // A step forms blocks from the waiting appends, and sends them. A lone append gets a step of its own
 // on its caller's goroutine. Under load, one goroutine runs a step after each interval.
 
-// stepState is guarded by Client.mutex.
+// stepState is guarded by dispatcher.mutex.
 type stepState struct {
 	due notify.Signal
 	// isScheduled is true while runSteps will examine the forwarder again.
@@ -24,47 +24,47 @@ type stepState struct {
 }
 
 // requestStepLocked reports whether the caller runs a step. Otherwise runSteps does, if one is needed.
-func (c *Client) requestStepLocked(now clock.Instant) (isInline bool) {
-	steps := &c.steps
-	if steps.isSending || !c.forwarder.CanFormBlock() {
+func (d *dispatcher) requestStepLocked(now clock.Instant) (isInline bool) {
+	steps := &d.steps
+	if steps.isSending || !d.forwarder.CanFormBlock() {
 		return false
 	}
-	isQuiet := !steps.isScheduled && now.Sub(steps.lastStepAt) >= burstInterval && c.forwarder.GetStepInterval() == 0
-	if isQuiet || c.forwarder.IsStepFull() {
+	isQuiet := !steps.isScheduled && now.Sub(steps.lastStepAt) >= burstInterval && d.forwarder.GetStepInterval() == 0
+	if isQuiet || d.forwarder.IsStepFull() {
 		return true
 	}
-	c.scheduleStepLocked()
+	d.scheduleStepLocked()
 	return false
 }
 
-func (c *Client) scheduleStepLocked() {
-	if !c.steps.isScheduled {
-		c.steps.isScheduled = true
-		c.steps.due.Notify()
+func (d *dispatcher) scheduleStepLocked() {
+	if !d.steps.isScheduled {
+		d.steps.isScheduled = true
+		d.steps.due.Notify()
 	}
 }
 
-func (c *Client) finishSending() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.steps.isSending = false
-	if c.forwarder.CanFormBlock() {
-		c.scheduleStepLocked()
+func (d *dispatcher) finishSending() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.steps.isSending = false
+	if d.forwarder.CanFormBlock() {
+		d.scheduleStepLocked()
 	}
 }
 
-func (c *Client) runSteps(ctx context.Context, pacer *rawtimer.Pacer) {
+func (d *dispatcher) runSteps(ctx context.Context, pacer *rawtimer.Pacer) {
 	for {
 		select {
-		case <-c.steps.due:
+		case <-d.steps.due:
 		case <-ctx.Done():
 			return
 		}
 		roundStart := clock.Now()
 		runtime.Gosched() // The connections that are readable add their appends first.
-		for interval, hasRun := c.runStep(); hasRun; interval, hasRun = c.runStep() {
+		for interval, hasRun := d.runStep(); hasRun; interval, hasRun = d.runStep() {
 			runtime.Gosched() // Writes that were left to other goroutines must not wait.
-			isPaced := interval > 0 && c.config.MaySuspendProcess && runtime.GOMAXPROCS(0) == 1
+			isPaced := interval > 0 && d.maySuspendProcess && runtime.GOMAXPROCS(0) == 1
 			if delay := roundStart.Add(interval).Sub(clock.Now()); isPaced {
 				roundStart = pacer.RunRoundAfter(delay)
 			} else {
@@ -75,10 +75,10 @@ func (c *Client) runSteps(ctx context.Context, pacer *rawtimer.Pacer) {
 	}
 }
 
-func (c *Client) runStep() (interval time.Duration, hasRun bool) {
-	c.mutex.Lock()
-	hasRun = !c.steps.isSending && c.forwarder.CanFormBlock()
-	c.steps.isScheduled, interval = hasRun, c.forwarder.GetStepInterval()
-	c.unlockAndPerform(clock.Now(), hasRun)
+func (d *dispatcher) runStep() (interval time.Duration, hasRun bool) {
+	d.mutex.Lock()
+	hasRun = !d.steps.isSending && d.forwarder.CanFormBlock()
+	d.steps.isScheduled, interval = hasRun, d.forwarder.GetStepInterval()
+	d.unlockAndPerform(clock.Now(), hasRun)
 	return interval, hasRun
 }

@@ -64,7 +64,7 @@ const (
 	burstInterval = 100 * time.Microsecond
 	// voterClockWindow is how long a voter's fastest statement of its clock counts at least. Clocks drift by milliseconds in that time.
 	voterClockWindow = 10 * time.Second
-	// maxInboxBytes bounds the appends that wait for Client.mutex. Beyond it, their callers sleep for fullInboxDelay.
+	// maxInboxBytes bounds the appends that wait for dispatcher.mutex. Beyond it, their callers sleep for fullInboxDelay.
 	maxInboxBytes  = 4 << 20
 	fullInboxDelay = time.Millisecond
 	// minHandedOffResultCount results are worth a goroutine for their callbacks.

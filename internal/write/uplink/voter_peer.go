@@ -23,7 +23,7 @@ var (
 	errAddressChanged = errors.New("the voter has a new address")
 )
 
-// voterPeer is the client's state for one voter. Client.mutex guards the mutable fields.
+// voterPeer is the client's state for one voter. dispatcher.mutex guards the mutable fields.
 type voterPeer struct {
 	name string
 	// redialNow interrupts the delay between dials.
@@ -150,7 +150,7 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 		return false, err
 	}
 	dialedAt := clock.Now()
-	conn, err := c.dialMember(ctx, voter, transport.ChannelUplink, connectTimeout)
+	conn, err := c.config.dialMember(ctx, voter, transport.ChannelUplink, connectTimeout)
 	if err != nil {
 		return false, err
 	}
@@ -178,10 +178,10 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 	return true, context.Cause(ctx)
 }
 
-func (c *Client) dialMember(ctx context.Context, member service.Endpoint, channel transport.Channel, connectTimeout time.Duration) (*transport.Conn, error) {
+func (c *ClientConfig) dialMember(ctx context.Context, member service.Endpoint, channel transport.Channel, connectTimeout time.Duration) (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	dialer := c.config.Dialer
+	dialer := c.Dialer
 	dialer.ConnectTimeout = connectTimeout
 	conn, err := dialer.Dial(ctx, member.Address, channel)
 	if err != nil {
@@ -192,10 +192,6 @@ func (c *Client) dialMember(ctx context.Context, member service.Endpoint, channe
 		return nil, fmt.Errorf("the member at %s is %q, expected %q", member.Address, name, member.Name)
 	}
 	// The factor leaves capacity for copies whose attempts have already ended.
-	conn.SetQueueLimit(2 * c.config.MaxPendingBytes)
+	conn.SetQueueLimit(2 * c.MaxPendingBytes)
 	return conn, nil
-}
-
-func (c *Client) getKernelSilence(voter string, sincePing time.Duration) time.Duration {
-	return c.peers[voter].conn.GetKernelSilence(sincePing)
 }

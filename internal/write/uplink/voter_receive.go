@@ -102,7 +102,7 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 		c.relay.isLeaderRemote = !c.peers[voter].conn.IsLocal()
 		c.forwarder.TrimQueues() // An idle member has no other periodic input.
 	}
-	c.updateRelay(now)
+	c.relay.updateTarget(now)
 	c.reportVerdictLocked(now)
 	// Each announcement of the leader postpones the timer, so that it never fires on an idle member.
 	c.timerDeadline = clock.Never

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/quorlog/quorlog/internal/base/backoff"
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/notify"
@@ -50,8 +48,10 @@ func (m *RelayMode) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// relayPeer is the client's state for its relay. Client.mutex guards the mutable fields.
-type relayPeer struct {
+// relayLink selects a gateway's relay, and keeps the connection to it. dispatcher.mutex guards the mutable fields.
+type relayLink struct {
+	*dispatcher
+	config        *ClientConfig
 	targetChanged notify.Signal
 
 	// target is the relay that was selected from gateways without avoidedNames, or the zero value.
@@ -63,59 +63,57 @@ type relayPeer struct {
 	isStandby bool
 	// isLeaderRemote is true if the last known leader is on another host.
 	isLeaderRemote bool
-	// conn is not nil while the forwarder regards a relay as connected.
-	conn *transport.Conn
 	// isAdmitted is true once the connected relay has followed the same leader as this member. Gossip may
 	// list a gateway of a copy of the cluster, which would store appends there.
 	isAdmitted bool
 }
 
-// updateRelay runs on each announcement, so it follows the member list within a second.
-func (c *Client) updateRelay(now clock.Instant) {
-	relay, mode := &c.relay, c.config.RelayMode
-	isStandby := mode == RelayAuto && !c.forwarder.IsLeaderBusy(now)
+// updateTarget runs on each announcement, so it follows the member list within a second.
+func (r *relayLink) updateTarget(now clock.Instant) {
+	mode := r.config.RelayMode
+	isStandby := mode == RelayAuto && !r.forwarder.IsLeaderBusy(now)
 	var gateways, zonePeers []service.Endpoint
-	if mode != RelayNever && (!isStandby || relay.isLeaderRemote) {
-		gateways, zonePeers = c.config.ListGateways()
+	if mode != RelayNever && (!isStandby || r.isLeaderRemote) {
+		gateways, zonePeers = r.config.ListGateways()
 	}
 	// Without a leader, no relay has a route.
-	isUsable := c.forwarder.IsRelayUsable() || !c.forwarder.GetLeadership().HasQuorum
-	avoidedNames := relay.avoidance.ObserveRelay(now, relay.target.Name, isUsable)
-	hasListChanged := !slices.Equal(gateways, relay.gateways) || !slices.Equal(zonePeers, relay.zonePeers)
-	if isStandby != relay.isStandby || hasListChanged || !slices.Equal(avoidedNames, relay.avoidedNames) {
+	isUsable := r.forwarder.IsRelayUsable() || !r.forwarder.GetLeadership().HasQuorum
+	avoidedNames := r.avoidance.ObserveRelay(now, r.target.Name, isUsable)
+	hasListChanged := !slices.Equal(gateways, r.gateways) || !slices.Equal(zonePeers, r.zonePeers)
+	if isStandby != r.isStandby || hasListChanged || !slices.Equal(avoidedNames, r.avoidedNames) {
 		selectRelay, standbyInterval := forward.SelectRelay, time.Duration(0)
 		if isStandby {
 			selectRelay, standbyInterval = forward.SelectStandbyRelay, forward.GetStandbyInterval(len(gateways))
 		}
-		relay.gateways, relay.zonePeers, relay.isStandby, relay.avoidedNames = gateways, zonePeers, isStandby, avoidedNames
-		relay.target = selectRelay(c.config.Dialer.Identity.Name, gateways, zonePeers, avoidedNames...)
-		relay.targetChanged.Notify()
-		c.forwarder.SetStandbyInterval(standbyInterval)
+		r.gateways, r.zonePeers, r.isStandby, r.avoidedNames = gateways, zonePeers, isStandby, avoidedNames
+		r.target = selectRelay(r.config.Dialer.Identity.Name, gateways, zonePeers, avoidedNames...)
+		r.targetChanged.Notify()
+		r.forwarder.SetStandbyInterval(standbyInterval)
 	}
-	c.forwarder.SetRelay(relay.target.Name)
+	r.forwarder.SetRelay(r.target.Name)
 }
 
-func (c *Client) maintainRelayConnection(ctx context.Context) {
+func (r *relayLink) maintainConnection(ctx context.Context) {
 	for ctx.Err() == nil {
-		c.mutex.Lock()
-		target := c.relay.target
-		c.mutex.Unlock()
+		r.mutex.Lock()
+		target := r.target
+		r.mutex.Unlock()
 		var redialTimer <-chan time.Time
 		if target.Name != "" {
-			c.config.Logger.Debug("relay connection ended", "relay", target.Name, "error", c.runRelayConnection(ctx, target))
+			r.config.Logger.Debug("relay connection ended", "relay", target.Name, "error", r.runConnection(ctx, target))
 			redialTimer = time.After(backoff.AddJitter(redialBackoff.Min, rand.Float64()))
 		}
 		select {
 		case <-redialTimer:
-		case <-c.relay.targetChanged:
+		case <-r.targetChanged:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// runRelayConnection dials the relay once, and receives from it until the connection ends.
-func (c *Client) runRelayConnection(ctx context.Context, target service.Endpoint) error {
-	conn, err := c.dialMember(ctx, target, transport.ChannelRelay, dialTimeout)
+// runConnection dials the relay once, and receives from it until the connection ends.
+func (r *relayLink) runConnection(ctx context.Context, target service.Endpoint) error {
+	conn, err := r.config.dialMember(ctx, target, transport.ChannelRelay, dialTimeout)
 	if err != nil {
 		return err
 	}
@@ -124,58 +122,43 @@ func (c *Client) runRelayConnection(ctx context.Context, target service.Endpoint
 		return fmt.Errorf("the relay has wire version %d, expected %d", conn.Version(), wire.Version4)
 	}
 	defer context.AfterFunc(ctx, conn.Abort)()
-	c.applyInput(func(now clock.Instant) {
-		c.relay.conn, c.relay.isAdmitted = conn, false
-		c.forwarder.ConnectRelay(now, target.Name)
+	r.applyInput(func(now clock.Instant) {
+		r.relayConn, r.isAdmitted = conn, false
+		r.forwarder.ConnectRelay(now, target.Name)
 	})
-	defer c.applyInput(func(now clock.Instant) {
-		c.relay.conn = nil
-		c.forwarder.DisconnectRelay(now)
+	defer r.applyInput(func(now clock.Instant) {
+		r.relayConn = nil
+		r.forwarder.DisconnectRelay(now)
 	})
 	for reply := new(block.Reply); err == nil; {
 		var frame transport.Frame
 		if frame, err = conn.Receive(); err == nil {
-			err = c.handleRelayFrame(frame, reply)
+			err = r.handleFrame(frame, reply)
 		}
 	}
 	return err
 }
 
-func (c *Client) handleRelayFrame(frame transport.Frame, reply *block.Reply) error {
+func (r *relayLink) handleFrame(frame transport.Frame, reply *block.Reply) error {
 	switch frame.Kind {
 	case kindBlockReply:
 		err := reply.Decode(frame.Payload)
 		if err == nil {
-			c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveRelayReply(now, reply) })
+			r.applyInput(func(now clock.Instant) { r.forwarder.ReceiveRelayReply(now, reply) })
 		}
 		return err
 	case kindPong:
 		pong, err := decodePong(frame.Payload)
 		if err == nil {
-			c.applyInput(func(now clock.Instant) { c.deliverPongLocked(now, pong) })
+			r.applyInput(func(now clock.Instant) { r.deliverPongLocked(now, pong) })
 		}
 		return err
 	}
 	return fmt.Errorf("unexpected frame kind %d", frame.Kind)
 }
 
-func (c *Client) deliverPongLocked(now clock.Instant, pong relayPong) {
-	c.relay.isAdmitted = c.relay.isAdmitted || pong.leaderHash != 0 && pong.leaderHash == c.getLeaderHashLocked()
-	pong.HasRoute = pong.HasRoute && c.relay.isAdmitted
-	c.forwarder.ReceivePong(now, pong.Pong)
-}
-
-// GetLeaderHash identifies the leader by its term, name and address. It returns 0 without a leader.
-func (c *Client) GetLeaderHash() uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.getLeaderHashLocked()
-}
-
-func (c *Client) getLeaderHashLocked() uint64 {
-	leadership := c.forwarder.GetLeadership()
-	if !leadership.HasQuorum {
-		return 0
-	}
-	return xxh3.HashStringSeed(leadership.Leader+"="+c.peers[leadership.Leader].getAddress(), uint64(leadership.Term))
+func (r *relayLink) deliverPongLocked(now clock.Instant, pong relayPong) {
+	r.isAdmitted = r.isAdmitted || pong.leaderHash != 0 && pong.leaderHash == r.getLeaderHashLocked()
+	pong.HasRoute = pong.HasRoute && r.isAdmitted
+	r.forwarder.ReceivePong(now, pong.Pong)
 }
