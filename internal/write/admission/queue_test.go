@@ -149,7 +149,7 @@ func TestRandomInputsKeepEachSendersOrderAndLeaveNoState(t *testing.T) {
 		for _, current := range added {
 			member.Remove(&current.entry)
 		}
-		if member.queuedCount != 0 || member.queuedBytes != 0 || len(member.senders.byID)+len(member.turns) > 0 {
+		if member.queuedCount != 0 || member.queuedBytes != 0 || len(member.senders.byID)+member.turns.Len() > 0 {
 			t.Fatalf("seed %d: the empty queue is %+v", seed, member.Queue)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/intrusive"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/write/admission"
 	"github.com/quorlog/quorlog/internal/write/block"
@@ -13,8 +14,8 @@ import (
 // attempt is one submitted operation, with what is known of its copies.
 type attempt[Token any] struct {
 	// id is 0 unless the attempt is pending.
-	id             uint64
-	previous, next *attempt[Token]
+	id   uint64
+	link intrusive.Link[attempt[Token]]
 	// kind, entry.Append and expectedOffset are the Operation.
 	kind                  Kind
 	entry                 block.Entry
@@ -23,8 +24,7 @@ type attempt[Token any] struct {
 	submittedAt, deadline clock.Instant
 	// dueAt is when Tick examines the attempt.
 	dueAt            clock.Instant
-	heapIndex        int
-	isInHeap         bool
+	dueLink          intrusive.HeapLink
 	isRetryScheduled bool
 
 	// copyCount is also the number of the latest copy.

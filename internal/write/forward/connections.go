@@ -83,7 +83,7 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 	}
 	f.queue.Window.StartRoute(f.router.findConn(selected.voter).roundTrip)
 	f.peers.clearUnsent()
-	for a := f.pending.first; a != nil; a = a.next {
+	for a := range f.pending.all.IterateElements {
 		if !a.isRelayed {
 			f.resendAttempt(now, a)
 		}
@@ -92,7 +92,7 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 
 // needsRoute reports whether an attempt waits for the route, and not for the relay.
 func (f *Forwarder[Token]) needsRoute() bool {
-	count := f.pending.count - f.pending.relayedCount
+	count := f.pending.all.Len() - f.pending.relayedCount
 	if f.pending.relayedCount > 0 {
 		count -= f.queue.GetQueuedCount()
 	}

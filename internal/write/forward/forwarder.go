@@ -174,8 +174,8 @@ func (f *Forwarder[Token]) NextDeadline() clock.Instant {
 // Close ends every pending attempt, and makes later ones fail at once.
 func (f *Forwarder[Token]) Close(now clock.Instant) {
 	f.isClosed = true
-	for f.pending.first != nil {
-		f.abandonAttempt(now, f.pending.first, errClosed)
+	for a := range f.pending.all.IterateElements {
+		f.abandonAttempt(now, a, errClosed)
 	}
 }
 

@@ -37,7 +37,7 @@ func (f *Forwarder[Token]) GetStepInterval() time.Duration {
 	if f.arrivals.isRelaying {
 		interval = min(interval, maxRelayStepInterval)
 	}
-	if f.pending.count < minSteppedCount || interval < 2*gap {
+	if f.pending.all.Len() < minSteppedCount || interval < 2*gap {
 		return 0
 	}
 	return interval

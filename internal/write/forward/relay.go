@@ -206,7 +206,7 @@ func (f *Forwarder[Token]) bypassRelay(now clock.Instant) {
 	if f.pending.relayedCount == 0 {
 		return
 	}
-	for a := f.pending.first; a != nil; a = a.next {
+	for a := range f.pending.all.IterateElements {
 		if a.isRelayed {
 			f.pending.setRelayed(a, false)
 			f.resendAttempt(now, a)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/memory/capacity"
+	"github.com/quorlog/quorlog/internal/base/memory/intrusive"
 	"github.com/quorlog/quorlog/internal/write/admission"
 	"github.com/quorlog/quorlog/internal/write/block"
 )
@@ -44,18 +45,15 @@ type runPart[Token any] struct {
 type sentBlocks[Token any] struct {
 	nextID block.ID
 	// blocks is sorted by firstID. Only openCount of them have an unanswered transmission.
-	blocks, unused []*sentBlock[Token]
-	openCount      int
-	nextSweepAt    clock.Instant
-	parts          []runPart[Token]
+	blocks      []*sentBlock[Token]
+	unused      intrusive.FreeList[sentBlock[Token]]
+	openCount   int
+	nextSweepAt clock.Instant
+	parts       []runPart[Token]
 }
 
-func (s *sentBlocks[Token]) startBlock(now clock.Instant, isRelayed bool) (started *sentBlock[Token]) {
-	if lastIndex := len(s.unused) - 1; lastIndex >= 0 {
-		started, s.unused = s.unused[lastIndex], s.unused[:lastIndex]
-	} else {
-		started = new(sentBlock[Token])
-	}
+func (s *sentBlocks[Token]) startBlock(now clock.Instant, isRelayed bool) *sentBlock[Token] {
+	started := s.unused.Take()
 	*started = sentBlock[Token]{firstID: s.nextID, transmissions: started.transmissions[:0], sentAt: now, isRelayed: isRelayed}
 	s.blocks = append(s.blocks, started)
 	s.openCount++
@@ -112,7 +110,7 @@ func (s *sentBlocks[Token]) removeBlocks(isSelected func(*sentBlock[Token]) bool
 		isRemoved := candidate.unansweredCount == 0 || isSelected(candidate)
 		if isRemoved {
 			clear(candidate.transmissions)
-			s.unused = append(s.unused, candidate)
+			s.unused.Put(candidate)
 		}
 		return isRemoved
 	})
@@ -121,5 +119,5 @@ func (s *sentBlocks[Token]) removeBlocks(isSelected func(*sentBlock[Token]) bool
 
 func (s *sentBlocks[Token]) trimCapacity() {
 	clear(s.parts[:cap(s.parts)])
-	s.blocks, s.unused = capacity.Trim(s.blocks), nil
+	s.blocks, s.unused = capacity.Trim(s.blocks), intrusive.FreeList[sentBlock[Token]]{}
 }

@@ -30,8 +30,7 @@ const (
 	maxRetryDelay  = 2 * time.Second
 	// horizonDistance separates the searches for attempts that are due soon.
 	horizonDistance = 500 * time.Millisecond
-	// maxUnusedAttemptCount and maxRetainedEffectCount bound the memory that is kept for reuse.
-	maxUnusedAttemptCount  = 16 << 10
+	// maxRetainedEffectCount bounds the memory that is kept for reuse.
 	maxRetainedEffectCount = 4 << 10
 )
 

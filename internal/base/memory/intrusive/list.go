@@ -1,4 +1,4 @@
-// Package intrusive has a doubly linked list whose elements contain their links. Unlike container/list, it allocates nothing.
+// Package intrusive has containers that allocate nothing for an element: a doubly linked list and a heap whose elements contain their links, and a free list.
 package intrusive
 
 // List holds pointers to elements. The zero value is empty, and a List with elements must not be copied.
