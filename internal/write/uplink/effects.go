@@ -72,7 +72,7 @@ func (d *dispatcher) performWork(work *deferredWork) {
 	if work.isSending {
 		d.finishSending()
 	}
-	c.refuseVersion3Conditions(work)
+	d.refuseVersion3Conditions(work)
 	work.flushAndComplete()
 	deferredWorkPool.Put(work)
 }

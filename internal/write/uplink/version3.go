@@ -61,7 +61,7 @@ var errConditionsUnsupported = &problem.Error{Code: problem.InvalidRequest,
 	Detail: "expected versions, fences and cursor moves need feature level 4; upgrade the members that `quorlog status` names"}
 
 // refuseVersion3Conditions answers the conditional appends of blocks for voters that cannot decode them.
-func (c *Client) refuseVersion3Conditions(work *deferredWork) {
+func (d *dispatcher) refuseVersion3Conditions(work *deferredWork) {
 	for i, conn := range work.blockConns {
 		if conn == nil || conn.Version() >= wire.Version4 {
 			continue
@@ -73,7 +73,7 @@ func (c *Client) refuseVersion3Conditions(work *deferredWork) {
 			}
 		}
 		if len(reply.Runs) > 0 {
-			c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveBlockReply(now, send.Voter, &reply) })
+			d.applyInput(func(now clock.Instant) { d.forwarder.ReceiveBlockReply(now, send.Voter, &reply) })
 		}
 	}
 }
