@@ -69,10 +69,11 @@ func (d *dispatcher) performWork(work *deferredWork) {
 	if work.localStep != nil {
 		d.localSteps.finishStep(work.localStep)
 	}
+	d.refuseVersion3Conditions(work)
+	// From here on, another goroutine may release the payloads of the blocks.
 	if work.isSending {
 		d.finishSending()
 	}
-	d.refuseVersion3Conditions(work)
 	work.flushAndComplete()
 	deferredWorkPool.Put(work)
 }
