@@ -37,7 +37,7 @@ type Append struct {
 	EventCount int
 	// Payload is the encoded events and their topics. It is immutable.
 	Payload []byte
-	// Frame, unless nil, is the compressed form of Payload and of the payloads that follow it in memory. It is not encoded.
+	// Frame, unless nil, is the compressed form of Payload and of its neighbours in memory. It is not encoded.
 	Frame *PayloadFrame
 	// Writer is the name of the client's token, or empty. The member that authenticated the client sets it.
 	// Encode omits it, so no client can. It may alias the same memory as Payload.

@@ -14,7 +14,8 @@ type DirectoryEntry struct {
 	EventCount  int
 	ContentHash ContentHash
 
-	payloadLength int
+	// paddingLength bytes follow the payload.
+	payloadLength, paddingLength int
 }
 
 // directoryEncoder is reusable memory.
@@ -24,16 +25,23 @@ type directoryEncoder struct {
 	keys    keyHashEncoder
 }
 
-// appendDirectory takes the uncompressed lengths of the writer runs and of the appends' payloads.
+// appendDirectory takes the uncompressed lengths of the writer runs and of the appends' payloads with paddings.
 // listsKeys adds the hashes of the keys, unless they would take too much space.
-func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch, writerRunsLength, payloadBytes int, listsKeys bool) []byte {
+func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch, paddings []padding, writerRunsLength, payloadBytes int, listsKeys bool) []byte {
 	defer e.topics.reset()
 	e.keys.reset(listsKeys)
 	e.entries.Buffer, e.topics.getPartitionCount = e.entries.Buffer[:0], draft.FindPartitionCount
 	for i := range draft.Appends {
-		request := &draft.Appends[i]
+		request, paddingLength := &draft.Appends[i], 0
+		for ; len(paddings) > 0 && paddings[0].appendIndex == i; paddings = paddings[1:] {
+			paddingLength += paddings[0].length
+		}
+		if paddingLength > 0 {
+			e.entries.PutString("")
+			finishDirectoryEntry(&e.entries, 0, paddingLength, paddingKind)
+		}
 		e.entries.PutString(request.RequestID)
-		finishDirectoryEntry(&e.entries, request.EventCount, len(request.Payload), request.HashContent())
+		finishDirectoryEntry(&e.entries, request.EventCount, len(request.Payload)+paddingLength, request.HashContent())
 		// Hashing has loaded the payload into the CPU's cache. A separate pass would wait for memory twice for each append.
 		e.topics.addAppend(request, &e.keys)
 	}
@@ -85,6 +93,13 @@ func decodeDirectoryEntry(decoder *wire.Decoder, offset Offset) DirectoryEntry {
 	}
 }
 
+// readPayload takes the batch's uncompressed payloads at the entry's position.
+func (e *DirectoryEntry) readPayload(payloads *wire.Decoder) []byte {
+	payload := payloads.ReadRaw(e.payloadLength)
+	payloads.ReadRaw(e.paddingLength)
+	return payload
+}
+
 func (b Batch) getDirectoryEnd() int { return BatchHeaderBytes + b.readUint32(directoryLengthField) }
 
 // Directory iterates over the batch's appends in log order, without decoding events.
@@ -93,6 +108,11 @@ func (b Batch) Directory() iter.Seq[DirectoryEntry] {
 		decoder := wire.NewDecoder(b[BatchHeaderBytes:b.getDirectoryEnd()])
 		for offset := b.FirstOffset(); decoder.Len() > 0; {
 			entry := decodeDirectoryEntry(decoder, offset)
+			if entry.EventCount == 0 && entry.ContentHash == paddingKind {
+				paddingLength := entry.payloadLength
+				entry = decodeDirectoryEntry(decoder, offset)
+				entry.payloadLength, entry.paddingLength = entry.payloadLength-paddingLength, paddingLength
+			}
 			if decoder.Err() != nil || entry.EventCount != 0 && !yield(entry) {
 				return
 			}

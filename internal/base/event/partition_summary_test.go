@@ -76,7 +76,7 @@ func BenchmarkPartitionSummary(b *testing.B) {
 				var encoder directoryEncoder
 				var directory []byte
 				for b.Loop() {
-					directory = encoder.appendDirectory(directory[:0], &draft, 0, 0, false)
+					directory = encoder.appendDirectory(directory[:0], &draft, nil, 0, 0, false)
 				}
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/512, "ns/event")
 				b.ReportMetric(float64(len(directory)), "bytes/directory")

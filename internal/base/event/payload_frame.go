@@ -4,22 +4,22 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 )
 
 // PayloadFrame is one Zstandard frame with the payloads of consecutive appends, as their sender compressed it.
-// A batch that has exactly those appends in that order stores the frame, and does not compress them again.
+// A batch that has those appends in that order, except for duplicates, stores the frame and does not compress them again.
 type PayloadFrame struct {
 	// AppendBytes is the total Append.Size of those appends.
 	AppendBytes          int
 	compressed, payloads []byte
-}
 
-// Contains reports whether payload is part of the frame's memory. f may be nil.
-func (f *PayloadFrame) Contains(payload []byte) bool {
-	return f != nil && uintptr(unsafe.Pointer(unsafe.SliceData(payload)))-uintptr(unsafe.Pointer(unsafe.SliceData(f.payloads))) < uintptr(len(f.payloads))
+	mutex sync.Mutex
+	// duplicateEnds maps the start of each duplicate's payload in payloads to its end.
+	duplicateEnds map[int]int
 }
 
 // AppendPayloadFrame appends one frame with payloads to target. It returns false, and
@@ -80,21 +80,57 @@ func checkFrameStructure(compressed []byte, payloadBytes int) error {
 	return errors.New("the frame does not end with its last block")
 }
 
-// countCoveredAppends returns how many of the first appends have exactly the frame's payloads, or 0. f may be nil.
-// It compares addresses, so a dropped, moved or replaced payload ends the match.
-func (f *PayloadFrame) countCoveredAppends(appends []Append) int {
-	if f == nil {
-		return 0
-	}
-	remaining := f.payloads
-	for i := range appends {
-		payload := appends[i].Payload
-		if unsafe.SliceData(payload) != unsafe.SliceData(remaining) || len(payload) > len(remaining) {
-			break
+// locatePayload compares addresses, so a copied or replaced payload is not found.
+func (f *PayloadFrame) locatePayload(payload []byte) (start int, isFound bool) {
+	distance := uintptr(unsafe.Pointer(unsafe.SliceData(payload))) - uintptr(unsafe.Pointer(unsafe.SliceData(f.payloads)))
+	return int(distance), distance < uintptr(len(f.payloads)) && len(payload) <= len(f.payloads)-int(distance)
+}
+
+// MarkDuplicate states that the log already has the append's request ID with the same payload. A batch may then keep
+// that payload as padding, which reveals nothing that the original does not.
+func (a *Append) MarkDuplicate() {
+	if f := a.Frame; f != nil {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if start, isFound := f.locatePayload(a.Payload); isFound {
+			if f.duplicateEnds == nil {
+				f.duplicateEnds = map[int]int{}
+			}
+			f.duplicateEnds[start] = start + len(a.Payload)
 		}
-		if remaining = remaining[len(payload):]; len(remaining) == 0 {
-			return i + 1
-		}
 	}
-	return 0
+}
+
+// hasOnlyDuplicates reports whether payloads[start:end] consists of the payloads of duplicates.
+func (f *PayloadFrame) hasOnlyDuplicates(start, end int) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for start < end && f.duplicateEnds[start] > start {
+		start = f.duplicateEnds[start]
+	}
+	return start == end
+}
+
+// appendPaddings returns false unless the frame has the payloads of appends[first:end] in that order, and otherwise only
+// up to maxPaddingBytes of duplicates, each of which can pad the append before it. It then appends those paddings.
+func (f *PayloadFrame) appendPaddings(paddings []padding, appends []Append, first, end, maxPaddingBytes int) (extended []padding, isCovered bool) {
+	extended, position := paddings, 0
+	for i := first; i <= end; i++ {
+		start, length, isFound := len(f.payloads), 0, true
+		if i < end {
+			start, isFound = f.locatePayload(appends[i].Payload)
+			length = len(appends[i].Payload)
+		}
+		if !isFound {
+			return paddings, false
+		}
+		if start != position {
+			if maxPaddingBytes -= start - position; maxPaddingBytes < 0 || i == 0 || !f.hasOnlyDuplicates(position, start) || !appends[i-1].HasTopic() {
+				return paddings, false
+			}
+			extended = append(extended, padding{appendIndex: i - 1, length: start - position})
+		}
+		position = start + length
+	}
+	return extended, true
 }

@@ -40,7 +40,7 @@ func (d *RecordDecoder) VisitPayloads(batch Batch, visit func(stored DirectoryEn
 	payloads := wire.NewDecoder(decoded)
 	payloads.ReadRaw(batch.getExtension().payloadLength)
 	for stored := range batch.Directory() {
-		payload := payloads.ReadRaw(stored.payloadLength)
+		payload := stored.readPayload(payloads)
 		if err := payloads.Err(); err != nil {
 			return fmt.Errorf("%w: payload at offset %d: %w", ErrCorruptBatch, stored.Offset, err)
 		}

@@ -86,7 +86,7 @@ func (b decodedBatch) yieldViews(view *RecordView, from, end Offset, yield func(
 		if next >= end {
 			break
 		}
-		payload := payloads.ReadRaw(entry.payloadLength)
+		payload := entry.readPayload(payloads)
 		writer, err := writers.readWriter()
 		if err != nil {
 			yield(nil, fmt.Errorf("%w: writer at offset %d: %w", ErrCorruptBatch, entry.Offset, err))

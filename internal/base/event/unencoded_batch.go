@@ -27,8 +27,8 @@ type UnencodedBatch struct {
 	StateChanges StateChanges
 	// ControlRecords are an alternative to Appends, with the same bound.
 	ControlRecords []ControlRecord
-	// FindPartitionCount, unless nil, gives the batch a partition summary, and key hashes if it is large. It returns the count of
-	// a registered topic, or 0 for any topic, which only makes the summary longer. It must not block.
+	// FindPartitionCount, unless nil, gives the batch a partition summary, key hashes if it is large, and paddings. It returns
+	// the count of a registered topic, or 0 for any topic, which only makes the summary longer. It must not block.
 	FindPartitionCount func(topic string) int
 }
 
@@ -39,6 +39,7 @@ type DetachedBatch []byte
 type encodeBuffers struct {
 	// prefix is the header and the directory.
 	prefix, writerRuns, payloads, block []byte
+	paddings                            []padding
 	parts                               [][]byte
 	directory                           directoryEncoder
 }
@@ -68,14 +69,21 @@ func (d *UnencodedBatch) Encode(codec Codec) DetachedBatch {
 	defer encodeBufferPool.Put(buffers)
 	buffers.writerRuns = appendWriterRuns(buffers.writerRuns[:0], d.Appends)
 	header := append(buffers.prefix[:0], make([]byte, BatchHeaderBytes)...)
-	mayCompress := codec != CodecNone && isCompressible(d.Appends, payloadBytes)
-	// The bound on maxLength leaves room for the hashes.
-	listsKeys := mayCompress && d.FindPartitionCount != nil && eventCount >= minKeyHashEvents && maxLength <= MaxBatchBytes/2
-	buffers.prefix = buffers.directory.appendDirectory(header, d, len(buffers.writerRuns), payloadBytes, listsKeys)
+	// The bound on maxLength leaves room for the keys' hashes and the paddings.
+	mayExtend := d.FindPartitionCount != nil && maxLength <= MaxBatchBytes/2
+	isCompressed := codec != CodecNone && isCompressible(d.Appends, payloadBytes) && buffers.compressPayloads(codec, d.Appends, mayExtend)
+	if !isCompressed {
+		buffers.paddings = buffers.paddings[:0]
+	}
+	for _, added := range buffers.paddings {
+		payloadBytes += added.length
+	}
+	listsKeys := isCompressed && mayExtend && eventCount >= minKeyHashEvents
+	buffers.prefix = buffers.directory.appendDirectory(header, d, buffers.paddings, len(buffers.writerRuns), payloadBytes, listsKeys)
 	directoryLength := len(buffers.prefix) - BatchHeaderBytes
 	buffers.prefix = appendControlRecords(buffers.prefix, d.ControlRecords)
 	buffers.parts = append(buffers.parts[:0], buffers.prefix)
-	if mayCompress && buffers.compressPayloads(codec, d.Appends, payloadBytes) {
+	if isCompressed {
 		buffers.parts = append(buffers.parts, buffers.block)
 	} else {
 		codec, buffers.parts = CodecNone, append(buffers.parts, buffers.writerRuns)
@@ -99,23 +107,36 @@ func (d *UnencodedBatch) Encode(codec Codec) DetachedBatch {
 	return batch
 }
 
-// compressPayloads fills block, and reports whether it saves enough to be worth decoding. It keeps each
-// PayloadFrame whose appends are complete, and compresses the payloads between those frames.
-func (b *encodeBuffers) compressPayloads(codec Codec, appends []Append, payloadBytes int) bool {
-	payloadBytes += len(b.writerRuns)
-	b.block = binary.LittleEndian.AppendUint32(b.block[:0], uint32(payloadBytes))
+// compressPayloads fills block and paddings, and reports whether that saves enough to be worth decoding. It keeps
+// each PayloadFrame whose appends are complete, and compresses the payloads between those frames.
+func (b *encodeBuffers) compressPayloads(codec Codec, appends []Append, mayPad bool) bool {
+	b.block, b.paddings = append(b.block[:0], make([]byte, blockPrefixBytes)...), b.paddings[:0]
 	b.payloads = append(b.payloads[:0], b.writerRuns...)
-	for len(appends) > 0 {
-		frame := appends[0].Frame
-		if count := frame.countCoveredAppends(appends); count > 0 && codec == CodecZstd {
-			b.block = append(codec.appendCompressed(b.block, b.payloads), frame.compressed...)
-			b.payloads, appends = b.payloads[:0], appends[count:]
-		} else {
-			b.payloads, appends = append(b.payloads, appends[0].Payload...), appends[1:]
+	uncompressedBytes := 0
+	for first, end := 0, 0; first < len(appends); first = end {
+		frame, isKept := appends[first].Frame, false
+		for end++; end < len(appends) && appends[end].Frame == frame; {
+			end++
+		}
+		if frame != nil && codec == CodecZstd {
+			maxPaddingBytes := 0
+			if mayPad {
+				maxPaddingBytes = len(frame.payloads) / maxPaddingDivisor
+			}
+			b.paddings, isKept = frame.appendPaddings(b.paddings, appends, first, end, maxPaddingBytes)
+		}
+		if isKept {
+			uncompressedBytes += len(b.payloads) + len(frame.payloads)
+			b.block, b.payloads = append(codec.appendCompressed(b.block, b.payloads), frame.compressed...), b.payloads[:0]
+		}
+		for i := first; i < end && !isKept; i++ {
+			b.payloads = append(b.payloads, appends[i].Payload...)
 		}
 	}
+	uncompressedBytes += len(b.payloads)
 	b.block = codec.appendCompressed(b.block, b.payloads)
-	return isWorthDecoding(len(b.block), payloadBytes)
+	binary.LittleEndian.PutUint32(b.block, uint32(uncompressedBytes))
+	return isWorthDecoding(len(b.block), uncompressedBytes)
 }
 
 // AttachTo completes the header in place, so that the batch follows previous. The timestamp is

@@ -89,7 +89,7 @@ func TestDecodingAnUncompressedBlockAllocatesNothing(t *testing.T) {
 // buildBatch returns the compressed batch of entries, after it has checked that this reads as the uncompressed one.
 func buildBatch(t testing.TB, entries []Entry) event.Batch {
 	t.Helper()
-	var draft event.UnencodedBatch
+	draft := event.UnencodedBatch{FindPartitionCount: func(string) int { return 1 }}
 	for _, entry := range entries {
 		draft.Appends = append(draft.Appends, entry.Append)
 	}
@@ -108,30 +108,48 @@ func joinPayloads(entries []Entry) (payloads []byte) {
 	return payloads
 }
 
-func TestRepeatedAppendIsInNoFrameUnlessItsBlockIsResent(t *testing.T) {
-	const repeatIndex = 5
-	blockEncoder, fresh := Encoder{SentIDs: new(SentIDs)}, newBlock(2*frameEventCount).Entries
-	encode := func(entries []Entry) []byte {
-		var encoder wire.Encoder
-		blockEncoder.Encode(&encoder, &Block{Entries: entries}, true)
-		return encoder.Buffer
+func TestBatchKeepsOnlyDuplicatesAsPadding(t *testing.T) {
+	const count = paddedFrameEventCount
+	for name, test := range map[string]struct {
+		duplicates, refused []int
+		lacksTopic, isKept  bool
+	}{
+		"one": {duplicates: []int{5}, isKept: true}, "adjacent": {duplicates: []int{5, 6, 9}, isKept: true},
+		"ends of frames": {duplicates: []int{count - 1, count, 2*count - 1}, isKept: true},
+		"refused":        {refused: []int{5}}, "refused after a duplicate": {duplicates: []int{5}, refused: []int{6}},
+		"refused before a duplicate": {duplicates: []int{5}, refused: []int{4}}, "first of the batch": {duplicates: []int{0}},
+		"after an append without a topic": {duplicates: []int{5}, lacksTopic: true},
+		"too many":                        {duplicates: []int{51, 52, 53, 54, 55, 56, 57, 58, 59, 60, 61, 62, 63}},
+	} {
+		sent := newBlock(2 * count)
+		if test.lacksTopic {
+			sent.Entries[4].Append, _ = event.NewAppend("plain", "", event.Event{Data: []byte("data")})
+		}
+		var stored []Entry
+		for i, entry := range decodeBlock(t, encodeBlock(sent, true)).Entries {
+			if slices.Contains(test.duplicates, i) {
+				entry.Append.MarkDuplicate()
+			} else if !slices.Contains(test.refused, i) {
+				stored = append(stored, entry)
+			}
+		}
+		batch := buildBatch(t, stored)
+		first, _ := event.AppendPayloadFrame(nil, joinPayloads(sent.Entries[:count]))
+		second, _ := event.AppendPayloadFrame(nil, joinPayloads(sent.Entries[count:]))
+		if bytes.Contains(batch, first) != test.isKept || !bytes.Contains(batch, second) {
+			t.Errorf("%s: the batch must have the second frame, and the first only if isKept (%t)", name, test.isKept)
+		}
+		var payloads []byte
+		err := new(event.RecordDecoder).VisitPayloads(batch, func(_ event.DirectoryEntry, payload []byte) { payloads = append(payloads, payload...) })
+		if err != nil || !bytes.Equal(payloads, joinPayloads(stored)) {
+			t.Errorf("%s: the payloads differ from those of the stored appends, or have the error %v", name, err)
+		}
 	}
-	if first := encode(fresh[:frameEventCount]); !bytes.Equal(encode(fresh[:frameEventCount]), first) {
-		t.Error("a resent block has another encoding")
-	}
-	sent := slices.Insert(slices.Clone(fresh[frameEventCount:]), repeatIndex, fresh[0])
-	decoded := decodeBlock(t, encode(sent))
-	buildBatch(t, decoded.Entries)
-	frame, _ := event.AppendPayloadFrame(nil, joinPayloads(fresh[frameEventCount:]))
-	if !bytes.Contains(buildBatch(t, slices.Delete(slices.Clone(decoded.Entries), repeatIndex, repeatIndex+1)), frame) {
-		t.Error("the batch without the duplicate lacks the sender's frame")
-	}
-	requireEqualBlocks(t, decoded, &Block{Entries: sent})
 }
 
 func TestBatchKeepsOnlyTheFramesWhoseAppendsAreComplete(t *testing.T) {
 	const frameCount = 4
-	sent := newBlock(frameCount * frameEventCount)
+	sent := newBlock(frameCount * paddedFrameEventCount)
 	for i := range sent.Entries {
 		sent.Entries[i].Append.Writer = "depot"
 	}
@@ -146,7 +164,7 @@ func TestBatchKeepsOnlyTheFramesWhoseAppendsAreComplete(t *testing.T) {
 		"without one": {slices.Delete(slices.Clone(entries), 30, 31), frameCount - 1}, "reordered": {swapped, frameCount - 1},
 	} {
 		batch, keptCount := buildBatch(t, test.entries), 0
-		for chunk := range slices.Chunk(entries, frameEventCount) {
+		for chunk := range slices.Chunk(entries, paddedFrameEventCount) {
 			if frame, _ := event.AppendPayloadFrame(nil, joinPayloads(chunk)); bytes.Contains(batch, frame) {
 				keptCount++
 			}
@@ -158,7 +176,7 @@ func TestBatchKeepsOnlyTheFramesWhoseAppendsAreComplete(t *testing.T) {
 }
 
 func TestInvalidFramesAreRejected(t *testing.T) {
-	sent := newBlock(frameEventCount)
+	sent := newBlock(paddedFrameEventCount)
 	payloads := joinPayloads(sent.Entries)
 	plain := encodeBlock(sent, false)
 	compress := func(payloads []byte) []byte {
@@ -183,7 +201,7 @@ func TestInvalidFramesAreRejected(t *testing.T) {
 // Whatever decodes must encode to the same block, and be readable in a batch, also beside other frames.
 func FuzzDecodeBlock(f *testing.F) {
 	f.Add(encodeBlock(newVariedBlock(), false))
-	f.Add(encodeBlock(newBlock(2*frameEventCount), true))
+	f.Add(encodeBlock(newBlock(2*paddedFrameEventCount), true))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded := new(Block); new(Decoder).Decode(encoded, decoded) == nil {
 			buildBatch(t, slices.Concat([]Entry{newEntry(-1)}, decoded.Entries, []Entry{newEntry(-2)}))

@@ -20,7 +20,6 @@ const (
 	hasWriter
 	hasTimeout
 	hasOrigin
-	hasPayload
 	isOnlyCopy
 )
 
@@ -28,15 +27,9 @@ const (
 //
 //	first ID u64 | send time u64 | indirect bool | bytes in flight uvarint | entry count uvarint | entry... | chunk...
 //	entry  flags u8 | request ID bytes | event count uvarint | payload length uvarint | after bytes | chain.Position |
-//	       conditions bytes | writer bytes | timeout µs uvarint | origin gateway bytes, and ID u64 unless those are empty |
-//	       the payload, which is then in no chunk
+//	       conditions bytes | writer bytes | timeout µs uvarint | origin gateway bytes, and ID u64 unless those are empty
 //	chunk  entry count uvarint | frame length uvarint | one Zstandard frame, or with length 0 the payloads themselves
 type Encoder struct {
-	// SentIDs, unless nil, keeps repeated appends out of the frames.
-	SentIDs *SentIDs
-
-	isRepeat        []bool
-	chunked         []*event.Append
 	payloads, frame []byte
 }
 
@@ -53,36 +46,30 @@ func (e *Encoder) Encode(encoder *wire.Encoder, block *Block, mayCompress bool) 
 	encoder.PutBool(block.IsIndirect)
 	encoder.PutUvarint(uint64(block.InFlightBytes))
 	encoder.PutUvarint(uint64(len(block.Entries)))
-	e.isRepeat = append(e.isRepeat[:0], make([]bool, len(block.Entries))...)
-	if mayCompress && len(block.Entries) >= minFrameEventCount {
-		e.SentIDs.markRepeats(block.Entries, e.isRepeat)
-	}
 	previous := new(Entry)
 	for i := range block.Entries {
-		entry := &block.Entries[i]
-		encodeEntry(encoder, entry, previous, e.isRepeat[i])
-		if !e.isRepeat[i] {
-			e.chunked = append(e.chunked, &entry.Append)
-		}
-		previous = entry
+		encodeEntry(encoder, &block.Entries[i], previous)
+		previous = &block.Entries[i]
 	}
-	for appends := e.chunked; len(appends) > 0; {
-		isCompressed, count := mayCompress && countFrameAppends(appends, minFrameEventCount) > 0, countFrameAppends(appends, frameEventCount)
-		if !isCompressed || countFrameAppends(appends[count:], frameEventCount) == 0 {
-			count = len(appends)
-		}
-		e.encodeChunk(encoder, appends[:count], isCompressed)
-		appends = appends[count:]
+	isCompressed, eventCount := mayCompress && countFrameEntries(block.Entries, minFrameEventCount) > 0, minFrameEventCount
+	if isCompressed && block.Entries[0].Append.HasTopic() {
+		eventCount = paddedFrameEventCount
 	}
-	clear(e.chunked)
-	e.chunked = e.chunked[:0]
+	for entries := block.Entries; len(entries) > 0; {
+		count := countFrameEntries(entries, eventCount)
+		if !isCompressed || countFrameEntries(entries[count:], eventCount) == 0 {
+			count = len(entries)
+		}
+		e.encodeChunk(encoder, entries[:count], isCompressed)
+		entries = entries[count:]
+	}
 }
 
-// countFrameAppends returns how many of the first appends have minEventCount events and minFrameBytes, or 0 if all of them have less.
-func countFrameAppends(appends []*event.Append, minEventCount int) int {
+// countFrameEntries returns how many of the first entries have minEventCount events and minFrameBytes, or 0 if all of them have less.
+func countFrameEntries(entries []Entry, minEventCount int) int {
 	eventCount, byteCount := 0, 0
-	for i, request := range appends {
-		eventCount, byteCount = eventCount+request.EventCount, byteCount+len(request.Payload)
+	for i := range entries {
+		eventCount, byteCount = eventCount+entries[i].Append.EventCount, byteCount+len(entries[i].Append.Payload)
 		if eventCount >= minEventCount && byteCount >= minFrameBytes {
 			return i + 1
 		}
@@ -90,31 +77,31 @@ func countFrameAppends(appends []*event.Append, minEventCount int) int {
 	return 0
 }
 
-func (e *Encoder) encodeChunk(encoder *wire.Encoder, appends []*event.Append, isCompressed bool) {
-	encoder.PutUvarint(uint64(len(appends)))
+func (e *Encoder) encodeChunk(encoder *wire.Encoder, entries []Entry, isCompressed bool) {
+	encoder.PutUvarint(uint64(len(entries)))
 	if isCompressed {
-		e.payloads = appendPayloads(e.payloads[:0], appends)
+		e.payloads = appendPayloads(e.payloads[:0], entries)
 		e.frame, isCompressed = event.AppendPayloadFrame(e.frame[:0], e.payloads)
 	}
 	if isCompressed {
 		encoder.PutBytes(e.frame)
 	} else {
 		encoder.PutUvarint(0)
-		encoder.Buffer = appendPayloads(encoder.Buffer, appends)
+		encoder.Buffer = appendPayloads(encoder.Buffer, entries)
 	}
 	if cap(e.payloads) > MaxBytes {
 		e.payloads, e.frame = nil, nil
 	}
 }
 
-func appendPayloads(buffer []byte, appends []*event.Append) []byte {
-	for _, request := range appends {
-		buffer = append(buffer, request.Payload...)
+func appendPayloads(buffer []byte, entries []Entry) []byte {
+	for i := range entries {
+		buffer = append(buffer, entries[i].Append.Payload...)
 	}
 	return buffer
 }
 
-func encodeEntry(encoder *wire.Encoder, entry, previous *Entry, includesPayload bool) {
+func encodeEntry(encoder *wire.Encoder, entry, previous *Entry) {
 	request, flagsIndex := &entry.Append, len(encoder.Buffer)
 	encoder.PutUint8(0)
 	setFlag := func(flag byte, isSet bool) bool {
@@ -146,9 +133,6 @@ func encodeEntry(encoder *wire.Encoder, entry, previous *Entry, includesPayload 
 			encoder.PutUint64(uint64(entry.Origin.ID))
 		}
 	}
-	if setFlag(hasPayload, includesPayload) {
-		encoder.PutRaw(request.Payload)
-	}
 	setFlag(isOnlyCopy, request.IsOnlyCopy)
 }
 
@@ -161,10 +145,7 @@ func decodeDuration(decoder *wire.Decoder) time.Duration {
 }
 
 // Decoder holds reusable memory. The zero value is ready to use.
-type Decoder struct{ chunked []chunkedPayload }
-
-// chunkedPayload is the payload of an entry without hasPayload.
-type chunkedPayload struct{ entryIndex, length int }
+type Decoder struct{ payloadLengths []int }
 
 // Decode replaces block, reuses its Entries, and validates every append. The entries alias encoded,
 // which must not change afterwards. It allocates only for compressed chunks.
@@ -177,14 +158,12 @@ func (d *Decoder) Decode(encoded []byte, block *Block) error {
 		decoder.Failf("the block has %d entries, expected 1 to %d", count, maxEntryCount)
 		return decoder.Err()
 	}
-	block.Entries, d.chunked = slices.Grow(block.Entries[:0], count)[:count], d.chunked[:0]
+	block.Entries, d.payloadLengths = slices.Grow(block.Entries[:0], count)[:count], d.payloadLengths[:0]
 	previous := new(Entry)
 	for i := range block.Entries {
 		length := decodeEntry(decoder, &block.Entries[i], previous)
 		payloadBytes, previous = payloadBytes+length, &block.Entries[i]
-		if previous.Append.Payload == nil {
-			d.chunked = append(d.chunked, chunkedPayload{entryIndex: i, length: length})
-		}
+		d.payloadLengths = append(d.payloadLengths, length)
 	}
 	if count > 1 && payloadBytes > MaxBytes {
 		decoder.Failf("the block's %d payloads have %d bytes, expected at most %d", count, payloadBytes, MaxBytes)
@@ -234,23 +213,20 @@ func decodeEntry(decoder *wire.Decoder, entry, previous *Entry) (payloadLength i
 	} else if previous.Origin.Gateway != "" {
 		entry.Origin = Origin{Gateway: previous.Origin.Gateway, ID: previous.Origin.ID + 1}
 	}
-	if flags&hasPayload != 0 {
-		request.Payload = decoder.ReadRaw(int(length))
-	}
 	return int(length)
 }
 
 // decodeChunks sets the payloads of entries. All compressed chunks share one allocation.
 func (d *Decoder) decodeChunks(decoder *wire.Decoder, entries []Entry, payloadBytes int) {
 	var buffer []byte
-	for chunked := d.chunked; len(chunked) > 0 && decoder.Err() == nil; {
+	for lengths := d.payloadLengths; len(lengths) > 0 && decoder.Err() == nil; {
 		count, compressed, chunkBytes := int(min(decoder.ReadUvarint(), maxEntryCount+1)), decoder.ReadBytes(), 0
-		if count == 0 || count > len(chunked) {
-			decoder.Failf("a chunk has %d entries, expected 1 to %d", count, len(chunked))
+		if count == 0 || count > len(lengths) {
+			decoder.Failf("a chunk has %d entries, expected 1 to %d", count, len(lengths))
 			return
 		}
-		for _, payload := range chunked[:count] {
-			chunkBytes += payload.length
+		for _, length := range lengths[:count] {
+			chunkBytes += length
 		}
 		var payloads []byte
 		var frame *event.PayloadFrame
@@ -261,17 +237,18 @@ func (d *Decoder) decodeChunks(decoder *wire.Decoder, entries []Entry, payloadBy
 				buffer = make([]byte, payloadBytes+decodeSlackBytes)
 			}
 			frame = new(event.PayloadFrame)
-			payloads, buffer, entries[chunked[0].entryIndex].Append.Frame = buffer[:chunkBytes], buffer[chunkBytes:], frame
+			payloads, buffer = buffer[:chunkBytes], buffer[chunkBytes:]
 			if err := frame.Decode(payloads, compressed); err != nil {
 				decoder.Failf("a compressed chunk is invalid: %v", err)
 			}
 		}
 		for i := 0; i < count && decoder.Err() == nil; i++ {
-			request, length := &entries[chunked[i].entryIndex].Append, chunked[i].length
+			request, length := &entries[i].Append, lengths[i]
 			if request.Payload, payloads = payloads[:length:length], payloads[length:]; frame != nil {
+				request.Frame = frame
 				frame.AppendBytes += request.Size()
 			}
 		}
-		chunked, payloadBytes = chunked[count:], payloadBytes-chunkBytes
+		entries, lengths, payloadBytes = entries[count:], lengths[count:], payloadBytes-chunkBytes
 	}
 }

@@ -16,15 +16,12 @@ const (
 
 // Compression; see journal/decisions/blocks.md.
 const (
-	// A block is compressed from minFrameEventCount events and minFrameBytes. A frame ends after frameEventCount events, and a smaller
-	// rest joins the last frame. Larger frames would be smaller, but the leader compresses a frame again if it drops one of its appends.
+	// A frame ends after minFrameEventCount events and minFrameBytes, and a smaller rest joins the last frame. Larger frames would be
+	// smaller, but the leader compresses a frame again if it drops one of its appends.
 	minFrameEventCount = 24
-	frameEventCount    = 96
 	minFrameBytes      = 8 << 10
-	// sentIDSlotCount covers a few seconds of one relay at 700,000 appends a second.
-	sentIDSlotCount = 128 << 10
-	// A block in which over 1/maxRepeatShareDivisor of the request IDs are repeated is a resent backlog.
-	maxRepeatShareDivisor = 4
+	// paddedFrameEventCount applies to events with topics, among which the leader keeps a duplicate as padding.
+	paddedFrameEventCount = 96
 	// decodeSlackBytes of spare capacity let the Zstandard decoder use its fastest copy loop.
 	decodeSlackBytes = 32
 )

@@ -44,7 +44,7 @@ func (s *Sequencer) orderReadyAttempts(now clock.Instant) {
 		// A frame that two batches shared would be compressed again.
 		next := &s.ready.GetFirst().Append
 		size := next.Size()
-		if next.Frame != nil {
+		if count := len(s.batchAppends); next.Frame != nil && (count == 0 || s.batchAppends[count-1].Frame != next.Frame) {
 			size = next.Frame.AppendBytes
 		}
 		if s.forming.byteCount > 0 && s.forming.byteCount+size > s.limits.BatchBytes {
@@ -52,6 +52,7 @@ func (s *Sequencer) orderReadyAttempts(now clock.Instant) {
 		}
 		switch current := s.unlinkAttempt(s.ready.GetFirst()); {
 		case current.state.status != statusAbsent:
+			markIfDuplicate(current.Request, current.state)
 			s.routeAttempt(current)
 		case current.isAheadOfChain():
 			s.holdInChain(current)

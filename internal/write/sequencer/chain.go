@@ -110,7 +110,7 @@ func (s *Sequencer) settleDuplicate(current *attempt) (isRouted bool) {
 		s.holdInChain(current)
 		return true
 	}
-	if !current.ChainPosition.SkipsConflict && !hasSameContent(current.Request, current.state.original) {
+	if !current.ChainPosition.SkipsConflict && !current.HasContentOf(current.state.original) {
 		if current.state.status == statusCommitted {
 			s.RefuseSuccessors(current.ChainPosition)
 		}

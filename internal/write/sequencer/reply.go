@@ -129,13 +129,21 @@ func newReceiptReply(request *Request, original dedup.Original, isDuplicate bool
 	return Reply{Address: request.Address, Receipt: event.Receipt{Offset: original.Offset, Count: original.EventCount, Duplicate: isDuplicate}}
 }
 
-func hasSameContent(request *Request, original dedup.Original) bool {
-	return request.Append.EventCount == original.EventCount && request.ContentDigest == original.ContentDigest
+// HasContentOf reports whether the request has the same events as original.
+func (r *Request) HasContentOf(original dedup.Original) bool {
+	return r.Append.EventCount == original.EventCount && r.ContentDigest == original.ContentDigest
+}
+
+// markIfDuplicate may precede the original's commit, because a batch that keeps the request's payload follows the original in the log.
+func markIfDuplicate(request *Request, state *idState) {
+	if state.status >= statusOrdered && request.HasContentOf(state.original) {
+		request.Append.MarkDuplicate()
+	}
 }
 
 // addDuplicateReply answers a request whose ID another copy has committed.
 func (s *Sequencer) addDuplicateReply(request *Request, original dedup.Original) {
-	if hasSameContent(request, original) {
+	if request.HasContentOf(original) {
 		s.replies = append(s.replies, newReceiptReply(request, original, true))
 		return
 	}

@@ -148,6 +148,7 @@ func (s *Sequencer) Submit(now clock.Instant, requests []Request) {
 
 func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint64) {
 	state := s.acquireID(request.Append.RequestID, hash, request.AbsentBefore)
+	markIfDuplicate(request, state)
 	switch orderDeadline := s.getOrderDeadline(now, request); {
 	case s.hasSteppedDown:
 		s.addError(request, ErrNotLeader)

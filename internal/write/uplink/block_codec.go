@@ -16,11 +16,7 @@ type blockBuffers struct {
 	decoded block.Block
 }
 
-var (
-	// sentIDs takes no memory in a process that compresses no block.
-	sentIDs         block.SentIDs
-	blockBufferPool = sync.Pool{New: func() any { return &blockBuffers{encoder: block.Encoder{SentIDs: &sentIDs}} }}
-)
+var blockBufferPool = sync.Pool{New: func() any { return new(blockBuffers) }}
 
 // queueBlock queues sent in the connection's wire version. mayCompress is as in block.Encoder.Encode.
 func queueBlock(conn *transport.Conn, sent *block.Block, mayCompress bool) {

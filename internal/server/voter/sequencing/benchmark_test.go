@@ -68,11 +68,9 @@ func (s *countingSender) FlushReplies() {}
 type blockTemplate struct {
 	encoded     []byte
 	idPositions []int
-	// repeatIndex is the append that its sender has recognized as a repeat, or -1.
-	repeatIndex int
 }
 
-func newBlockTemplate(data [][]byte, isRelayed, hasRepeat bool) (template blockTemplate) {
+func newBlockTemplate(data [][]byte, isRelayed bool) (template blockTemplate) {
 	var sent block.Block
 	for i := range data {
 		request, _ := event.NewAppend(uuid.NewString(), "", event.Event{Topic: "scans", Key: fmt.Append(nil, "parcel-", rand.IntN(1e6)), Data: data[i]})
@@ -83,14 +81,7 @@ func newBlockTemplate(data [][]byte, isRelayed, hasRepeat bool) (template blockT
 		}
 	}
 	var encoder wire.Encoder
-	var blockEncoder block.Encoder
-	template.repeatIndex = -1
-	if hasRepeat {
-		blockEncoder.SentIDs = new(block.SentIDs)
-		template.repeatIndex = rand.IntN(len(data))
-		blockEncoder.Encode(new(wire.Encoder), &block.Block{Entries: slices.Repeat(sent.Entries[template.repeatIndex:][:1], len(data))}, true)
-	}
-	blockEncoder.Encode(&encoder, &sent, isRelayed)
+	new(block.Encoder).Encode(&encoder, &sent, isRelayed)
 	template.encoded = encoder.Buffer
 	for _, entry := range sent.Entries {
 		template.idPositions = append(template.idPositions, bytes.Index(template.encoded, []byte(entry.Append.RequestID)))
@@ -101,13 +92,14 @@ func newBlockTemplate(data [][]byte, isRelayed, hasRepeat bool) (template blockT
 // BenchmarkBlocks reports the leader's CPU time for a JSON append of 522 bytes, from its frame to its reply, without
 // sockets and with a log that commits at once. Relayed blocks are compressed, and get tags. About 1% of the appends are duplicates.
 func BenchmarkBlocks(b *testing.B) {
-	b.Run("direct-1", func(b *testing.B) { runBlockBenchmark(b, 1, false, 0.01) })
-	b.Run("direct-8", func(b *testing.B) { runBlockBenchmark(b, 8, false, 0.01) })
-	b.Run("relayed-128", func(b *testing.B) { runBlockBenchmark(b, 128, true, 0.01) })
-	b.Run("relayed-128-with-known-repeats", func(b *testing.B) { runBlockBenchmark(b, 128, true, 0) })
+	b.Run("direct-1", func(b *testing.B) { runBlockBenchmark(b, 1, false) })
+	b.Run("direct-8", func(b *testing.B) { runBlockBenchmark(b, 8, false) })
+	b.Run("relayed-64", func(b *testing.B) { runBlockBenchmark(b, 64, true) })
+	b.Run("relayed-128", func(b *testing.B) { runBlockBenchmark(b, 128, true) })
 }
 
-func runBlockBenchmark(b *testing.B, blockLength int, isRelayed bool, unknownDuplicateShare float64) {
+func runBlockBenchmark(b *testing.B, blockLength int, isRelayed bool) {
+	const duplicateShare = 0.01
 	const connectionCount, burstLength = 32, 256
 	log := make(channelLog, 1024)
 	var pipeline *Pipeline
@@ -126,7 +118,7 @@ func runBlockBenchmark(b *testing.B, blockLength int, isRelayed bool, unknownDup
 	reader := sequencer.BlockReader{FindAuthenticator: func(string) *block.Authenticator { return authenticator }}
 	var templates []blockTemplate
 	for data := range slices.Chunk(loadgen.GenerateEventData(connectionCount*burstLength, 522), blockLength) {
-		templates = append(templates, newBlockTemplate(data, isRelayed, unknownDuplicateShare == 0))
+		templates = append(templates, newBlockTemplate(data, isRelayed))
 	}
 	b.ReportAllocs()
 	b.ResetTimer()
@@ -140,8 +132,8 @@ func runBlockBenchmark(b *testing.B, blockLength int, isRelayed bool, unknownDup
 			for range b.N/(connectionCount*burstLength) + 1 {
 				sender.unanswered.Add(burstLength)
 				for _, template := range burst {
-					for i, position := range template.idPositions {
-						if i != template.repeatIndex && rand.Float64() >= unknownDuplicateShare {
+					for _, position := range template.idPositions {
+						if rand.Float64() >= duplicateShare {
 							strconv.AppendUint(template.encoded[:position+24], rand.Uint64()>>16|1<<47, 16)
 							strconv.AppendUint(template.encoded[:position], rand.Uint64()>>32|1<<31, 16)
 						}
