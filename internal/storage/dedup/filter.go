@@ -1,6 +1,9 @@
 package dedup
 
-import "math"
+import (
+	"math"
+	"sync/atomic"
+)
 
 // A run's filter is filterLayerCount independent Bloom filters, called layers. In each, a hash
 // selects one 64-byte block, which is one cache line, and two of its bits. A layer takes
@@ -51,21 +54,46 @@ type filter struct {
 	memory   wordArray
 }
 
-// locateBlocks returns the first word of the block of hash in the first layer, and the distance
-// to the next layer's.
-func (f *filter) locateBlocks(hash uint64) (start, stride int) {
-	return scaleHash(hash, f.layerBlockCount) * filterBlockWords, f.layerBlockCount * filterBlockWords
+// filterCandidate is a hash that has passed the layers before the one whose block starts at the word position.
+type filterCandidate struct {
+	hash     uint64
+	position int
+	// index is the caller's.
+	index int
+}
+
+func (f *filter) newCandidate(hash uint64, index int) filterCandidate {
+	return filterCandidate{hash: hash, position: scaleHash(hash, f.layerBlockCount) * filterBlockWords, index: index}
+}
+
+// selectCandidates moves those that pass all resident layers to the front, and returns them. It tests one layer
+// at a time, without a branch on the result, so the CPU overlaps the cache misses of all candidates.
+func (f *filter) selectCandidates(candidates []filterCandidate) []filterCandidate {
+	resident, stride := f.resident, f.layerBlockCount*filterBlockWords
+	for layerStart := 0; layerStart < len(resident) && len(candidates) > 0; layerStart += stride {
+		for i := range candidates {
+			if position := candidates[i].position; position < len(resident) {
+				atomic.LoadUint64(&resident[position])
+			}
+		}
+		passedCount := 0
+		for _, current := range candidates {
+			first, second, nextHash := selectFilterBits(current.hash)
+			hasPassed := uint64(1)
+			if current.position < len(resident) {
+				block := (*[filterBlockWords]uint64)(resident[current.position:])
+				hasPassed &= block[first/64] >> (first % 64) & (block[second/64] >> (second % 64))
+			}
+			candidates[passedCount] = filterCandidate{hash: nextHash, position: current.position + stride, index: current.index}
+			passedCount += int(hasPassed)
+		}
+		candidates = candidates[:passedCount]
+	}
+	return candidates
 }
 
 func (f *filter) mayContain(hash uint64) bool {
-	for start, stride := f.locateBlocks(hash); start < len(f.resident); start += stride {
-		var first, second uint64
-		first, second, hash = selectFilterBits(hash)
-		if block := (*[filterBlockWords]uint64)(f.resident[start:]); block[first/64]>>(first%64)&(block[second/64]>>(second%64))&1 == 0 {
-			return false
-		}
-	}
-	return true
+	return len(f.selectCandidates([]filterCandidate{f.newCandidate(hash, 0)})) > 0
 }
 
 func (f *filter) getResidentPageCount() int { return len(f.resident) / filterPageWords }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -49,87 +48,6 @@ func (x *Index) computeHashesLocked(requestID string) hashPair {
 	return hashes
 }
 
-// prefetchLocked overlaps the cache misses of searches, in each table and in two layers of each filter.
-func (x *Index) prefetchLocked(group []hashPair) {
-	for _, current := range x.tables {
-		for _, hashes := range group {
-			current.prefetchSlot(hashes.local)
-		}
-	}
-	for _, current := range x.runs {
-		for _, hashes := range group {
-			current.prefetchFilterLocked(hashes.local)
-		}
-	}
-	for _, summary := range x.archived.summaries {
-		for i := 0; summary != nil && i < len(group); i++ {
-			summary.prefetchFilterLocked(group[i].archived)
-		}
-	}
-}
-
-func (r *run) prefetchFilterLocked(hash uint64) {
-	local, isMember := r.shard.localizeHash(hash)
-	if !isMember {
-		return
-	}
-	if start, stride := r.filter.locateBlocks(local); start+stride < len(r.filter.resident) {
-		atomic.LoadUint64(&r.filter.resident[start])
-		atomic.LoadUint64(&r.filter.resident[start+stride])
-	}
-}
-
-// Probe returns an offset before which no append has requestID, from memory alone. It returns
-// 0 when only Lookup can tell.
-func (x *Index) Probe(requestID string) (absentBefore event.Offset) {
-	x.ProbeAll(1, func(int) string { return requestID }, func(_ int, offset event.Offset) { absentBefore = offset })
-	return absentBefore
-}
-
-// ProbeAll is Probe for the indexes below idCount. It takes the lock once for each probeGroupSize IDs, so concurrent callers
-// rarely contend, and it overlaps their cache misses. Neither function may call the Index.
-func (x *Index) ProbeAll(idCount int, getRequestID func(index int) string, setAbsentBefore func(index int, absentBefore event.Offset)) {
-	var hashes [probeGroupSize]hashPair
-	for start := 0; start < idCount; start += probeGroupSize {
-		group := hashes[:min(probeGroupSize, idCount-start)]
-		x.mutex.RLock()
-		// The offset is read first: read last, it could cover a batch inserted during the search.
-		indexedOffset := x.getIndexedOffsetLocked()
-		for i := range group {
-			group[i] = x.computeHashesLocked(getRequestID(start + i))
-		}
-		x.prefetchLocked(group)
-		for i := range group {
-			if x.mayContainLocked(getRequestID(start+i), group[i]) {
-				setAbsentBefore(start+i, 0)
-			} else {
-				setAbsentBefore(start+i, indexedOffset)
-			}
-		}
-		x.mutex.RUnlock()
-	}
-}
-
-func (x *Index) mayContainLocked(requestID string, hashes hashPair) bool {
-	for _, current := range x.runs {
-		if current.mayContainLocked(getBytes(requestID), hashes.local) {
-			return true
-		}
-	}
-	var buffer [1]event.Offset
-	for _, current := range x.tables {
-		if len(current.appendOffsets(buffer[:0], hashes.local)) > 0 {
-			return true
-		}
-	}
-	for i := range x.archived.runs {
-		if x.archived.mayContainLocked(i, getBytes(requestID), hashes.archived) {
-			return true
-		}
-	}
-	return false
-}
-
 // search is one lookup. It starts with what memory knows about requestID.
 type search struct {
 	*Index
@@ -162,7 +80,6 @@ func (x *Index) startSearch(requestID string, readBatch BatchReader) search {
 		return s
 	}
 	s.hashes = x.computeHashesLocked(requestID)
-	x.prefetchLocked([]hashPair{s.hashes})
 	for _, current := range x.tables {
 		s.tableOffsets = current.appendOffsets(s.tableOffsets, s.hashes.local)
 	}

@@ -48,15 +48,18 @@ func (t *table) getNextSlot(slot int) int {
 	return slot + 1
 }
 
-// prefetchSlot uses an atomic load because the compiler would remove a plain one.
-func (t *table) prefetchSlot(hash uint64) {
-	atomic.LoadUint64(&t.memory.words[2*scaleHash(hash, t.slotCount)+1])
+// prefetchCluster loads the two cache lines in which most searches end. The compiler would remove plain loads.
+func (t *table) prefetchCluster(hash uint64) {
+	const slotsPerLine = 4
+	slot := scaleHash(hash, t.slotCount)
+	atomic.LoadUint64(&t.memory.words[2*slot+1])
+	atomic.LoadUint64(&t.memory.words[2*min(slot+slotsPerLine, t.slotCount-1)+1])
 }
 
 // insertEntries prefetches, because the atomic store in insert waits for each miss in turn.
 func (t *table) insertEntries(entries []entry) {
 	for _, added := range entries {
-		t.prefetchSlot(added.hash)
+		t.prefetchCluster(added.hash)
 	}
 	for _, added := range entries {
 		t.insert(added)

@@ -27,8 +27,8 @@ const (
 	boundSetEntryBytes = 40
 	// maxDecodedBatches bounds the batches that lookups decompress at once. Each takes up to event.MaxBatchBytes.
 	maxDecodedBatches = 4
-	// probeGroupSize IDs prefetch about 500 cache lines, which the first-level cache holds.
-	probeGroupSize = 32
+	// probeGroupSize IDs leave enough cache misses to overlap in a filter's second and third layers.
+	probeGroupSize = 64
 	// admissionInterval is explained at OfferBatch.
 	admissionInterval = 8
 )
