@@ -3,6 +3,7 @@ package sequencing
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 
@@ -17,7 +18,7 @@ import (
 func TestFramedLookupProvesAbsenceAndMarksOnlyEqualDuplicates(t *testing.T) {
 	const duplicateIndex, absentIndex = 7, 9
 	for _, isEqual := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		t.Run(strconv.FormatBool(isEqual), func(t *testing.T) {
 			pipeline, err := New(Config{FS: vfs.OS, IndexDirectory: t.TempDir(), DigestBytes: 1 << 10})
 			requireNoError(t, err)
 			defer pipeline.index.Close()
@@ -38,7 +39,8 @@ func TestFramedLookupProvesAbsenceAndMarksOnlyEqualDuplicates(t *testing.T) {
 				draft.Appends = append(draft.Appends, entry.Append)
 			}
 			requests[duplicateIndex].AbsentBefore, requests[absentIndex].AbsentBefore = 0, 0
-			pipeline.resolveFramedRequests(requests)
+			// The fake clock keeps framedLookupTimeout from passing on a slow machine.
+			synctest.Test(t, func(*testing.T) { pipeline.resolveFramedRequests(requests) })
 			if requests[duplicateIndex].AbsentBefore != 0 || requests[absentIndex].AbsentBefore != 1 {
 				t.Errorf("AbsentBefore is %d for the stored ID and %d for the new one, expected 0 and 1", requests[duplicateIndex].AbsentBefore, requests[absentIndex].AbsentBefore)
 			}
