@@ -67,6 +67,6 @@ the new cluster would start sooner, and then need the archive for every append. 
 - Local runs stay until their events have left the window, although a checkpoint covers them sooner. Otherwise the retries after a depot's outage would each read the archive.
 - A restore with a `--source` still reads the archive from that source's start, because the source may be the last copy of a damaged object.
 - The archived-index tests passed, and the existing outage cases, run with a checkpoint for each 20 events, then showed that idle ordered producers stopped during an outage: their `after` had been checked by the 64-bit hash.
-  A summary's match now counts only beside the sender's statement that the append was acknowledged. A Kafka producer on a new connection states no such thing, and still waits.
+  A summary's match then counted beside the sender's statement that the append was acknowledged, and [now the statement alone does](acknowledged-predecessors.md). A Kafka producer on a new connection states no such thing, and still waits.
 - A scan of an archive that began after a trim looked for batch 1. The generated history found that.
 - A timer in memory for replaced objects would never expire under weekly restarts, so a directory's name has its time.

@@ -46,7 +46,7 @@ Trimmed segments are still verified in the archive before their removal until th
 ## Clients
 
 - A v0.3.0 client reads its last event again on each connection, and continues without it only after an archive failure. It gets that error for exactly that read.
-- A `Producer` names its last append in `after` even when that was acknowledged long ago. On a trimmed log, the member drops `after` if the chain position says so. Dropping it always would lose the check against a log that was rolled back.
+- A `Producer` names its last append in `after` even when that was acknowledged long ago. On a trimmed log, the member drops `after` if the chain position says so. Dropping it always loses the check against a log that was rolled back, which we [later accepted](acknowledged-predecessors.md).
 - franz-go, told `OFFSET_OUT_OF_RANGE` by a follower without a log start offset, took its offset to be beyond the end and reset itself to 0. The refusal now has the start.
 - The run of the key index that holds the start cannot be rebuilt, and a partial one has the same name as the whole one that a rehearsal still needs. It stays in memory.
 

@@ -194,10 +194,7 @@ func (c *connection) startAppend(ctx context.Context, produce *pendingProduce, p
 		return err
 	}
 	position.SkipsConflict = pending.plan.IsSplit
-	// A trim may have freed the request ID of a predecessor that this run has seen stored.
-	if position.Sequence > 0 && position.SettledCount == position.Sequence && c.Backend.GetStartOffset() > 0 {
-		request.After = ""
-	}
+	chain.OmitSettledPredecessor(&request, position)
 	// The leader refuses an earlier epoch, which these request IDs do not show.
 	if pending.plan.IsSplit && pending.run.IsIdempotent() && c.Store.GetFeatureLevel() >= wire.FeatureLevel4 {
 		request.After = pending.run.IDPrefix

@@ -64,7 +64,7 @@ func (c *connection) collectAppend(frame transport.Frame) {
 		return
 	}
 	request.Append.ConnectionID = c.id
-	c.omitTrimmedPredecessor(&request.Append, request.ChainPosition)
+	chain.OmitSettledPredecessor(&request.Append, request.ChainPosition)
 	var memory *recycle.Buffer
 	if !chain.DetachIfDependent(&request.Append, request.ChainPosition) {
 		memory = c.conn.RetainFrame()

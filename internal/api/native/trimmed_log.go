@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
@@ -30,12 +28,4 @@ func (r *queryRunner) convertHistoryCheckError(read service.ReadRequest, err err
 		return problem.NewArchiveFailure(err.Error())
 	}
 	return err
-}
-
-// omitTrimmedPredecessor keeps a producer working after a trim has freed the request ID of its last append. A producer's
-// `after` is the previous append of its chain, and position states whether that has been acknowledged.
-func (c *connection) omitTrimmedPredecessor(request *event.Append, position chain.Position) {
-	if position.Sequence > 0 && position.SettledCount == position.Sequence && c.server.backend.GetStartOffset() > 0 {
-		request.After = ""
-	}
 }

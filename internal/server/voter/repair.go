@@ -7,6 +7,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/background"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/storage/segment"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -68,6 +69,17 @@ func (s *storage) scrubLog(ctx context.Context) error {
 		}
 		if err != nil || progress.IsPassComplete {
 			notify.Sleep(ctx, scrubPassDelay)
+		}
+	}
+	return nil
+}
+
+func (s *storage) scrubSummaries(ctx context.Context) error {
+	step := background.Step{Class: background.ClassScrub, ByteCount: dedup.StepBytes}
+	for notify.Sleep(ctx, scrubPassDelay) {
+		err := s.consensus.pipeline.ScrubSummaries(func() error { return s.consensus.scheduler.WaitForBudget(ctx, step) })
+		if err != nil && ctx.Err() == nil {
+			s.consensus.logger.Warn("a summary of the archived request ID index has failed its check", "error", err)
 		}
 	}
 	return nil

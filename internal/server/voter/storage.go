@@ -36,7 +36,7 @@ func (s *storage) run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, run := range []func(context.Context) error{
-		s.applyWrites, s.reportHealth, s.repairDamage, s.scrubLog, s.maintainMarker, s.recordIdleLog, s.copyCheckpoints, s.freeFullDisk,
+		s.applyWrites, s.reportHealth, s.repairDamage, s.scrubLog, s.scrubSummaries, s.maintainMarker, s.recordIdleLog, s.copyCheckpoints, s.freeFullDisk,
 		s.removeTrimmedSegments, s.flushRebuiltIndex, s.runCheckpointer, s.consensus.pipeline.Run, s.consensus.state.Run, s.consensus.trimQueues,
 	} {
 		group.Go(func() {

@@ -173,7 +173,7 @@ func TestOutageFailsOnlyIDsOfRemovedEvents(t *testing.T) {
 		}
 		// One merged run has all stored IDs.
 		requestID := formatScatteredID(number)
-		if stored, exists := f.log.originals[requestID]; f.index.HasSummaryMatch(requestID, stored.Offset, stored.Offset+1) != exists || f.index.HasSummaryMatch(requestID, 1<<40, 1<<41) {
+		if stored, exists := f.log.originals[requestID]; f.index.HasSummaryMatch(requestID, stored.Offset) != exists || f.index.HasSummaryMatch(requestID, 1<<40) {
 			t.Fatalf("ID %d of %d archived ones has a wrong result of HasSummaryMatch", number, archivedCount)
 		}
 	}
@@ -210,6 +210,22 @@ func TestDamagedSummaryHidesNoIDAndIsDownloadedAgain(t *testing.T) {
 			requireNoError(t, Verify(f.disk, testDirectory, func(path, detail string) { t.Errorf("%s: %s is still damaged: %s", name, path, detail) }))
 		}
 	}
+}
+
+func TestScrubFindsDamagedSummaryWithoutALookup(t *testing.T) {
+	f := newMigratedFixture(t)
+	scrub := func() error { return f.index.ScrubSummaries(func() error { return nil }) }
+	requireNoError(t, scrub())
+	path := f.index.archived.summaries[1].path
+	contents, err := vfs.ReadFile(f.disk, path)
+	requireNoError(t, err)
+	contents[len(contents)-pageBytes] ^= 1
+	requireNoError(t, vfs.WriteFile(f.disk, path, contents))
+	if err := scrub(); !errors.Is(err, errDamagedSummary) || !f.index.IsMaintenanceDue() || !f.index.LacksSummaries() {
+		t.Fatalf("the scrub returned %v, expected damage that makes a download due", err)
+	}
+	f.requireAllIDs()
+	requireNoError(t, Verify(f.disk, testDirectory, func(path, detail string) { t.Errorf("%s is still damaged: %s", path, detail) }))
 }
 
 func TestDamagedArchivedRunHidesNoIDAndIsReplaced(t *testing.T) {

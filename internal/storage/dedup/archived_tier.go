@@ -77,13 +77,13 @@ func (s *search) searchArchivedRuns(readArchive archivedOffsetReader) (Result, e
 	return Result{}, nil
 }
 
-// HasSummaryMatch reports whether an intact summary of a run that overlaps [startOffset, endOffset) matches requestID. One absent ID in
-// ten million does too, so this may support a client's own record of an acknowledgement, and proves nothing by itself.
-func (x *Index) HasSummaryMatch(requestID string, startOffset, endOffset event.Offset) bool {
+// HasSummaryMatch reports whether an intact summary of a run that covers offset matches requestID. One absent ID in
+// ten million does too, so it decides nothing about an append. It only fails to refute a client's own receipt.
+func (x *Index) HasSummaryMatch(requestID string, offset event.Offset) bool {
 	s := x.startSearch(requestID, nil)
 	return slices.ContainsFunc(s.archivedCandidates, func(candidate archivedCandidate) bool {
 		isMatch, _ := s.matchCandidate(candidate.storedSummary) // An error is no match.
-		return isMatch && isUsable(candidate.storedSummary) && candidate.summary.startOffset < endOffset && startOffset < candidate.summary.endOffset
+		return isMatch && isUsable(candidate.storedSummary) && candidate.summary.startOffset <= offset && offset < candidate.summary.endOffset
 	})
 }
 

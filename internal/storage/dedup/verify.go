@@ -39,7 +39,12 @@ func (d directory) verifyRun(descriptor runDescriptor) error {
 	if err != nil {
 		return err
 	}
-	for scanner := newPageScanner(opened.scanPages, 0, opened.getPageCount(), transferPages); err == nil && scanner.hasNext(); {
+	return verifyPages(opened.getPageCount(), opened.scanPages)
+}
+
+// verifyPages returns the first error of readPages, which verifies what it reads.
+func verifyPages(pageCount int, readPages func(pageBuffer, int) error) (err error) {
+	for scanner := newPageScanner(readPages, 0, pageCount, transferPages); err == nil && scanner.hasNext(); {
 		_, err = scanner.readNext()
 	}
 	return err

@@ -56,7 +56,7 @@ func (s *Sequencer) orderReadyAttempts(now clock.Instant) {
 			s.routeAttempt(current)
 		case current.isAheadOfChain():
 			s.holdInChain(current)
-		case current.predecessor != nil && !current.predecessor.satisfiesAfter() && !current.followsAcknowledgedAppend():
+		case current.predecessor != nil && !current.predecessor.satisfiesAfter():
 			s.holdAttempt(current)
 		case s.claimAppend(current, int(s.endOffset-firstOffset)):
 			s.orderAttempt(current)

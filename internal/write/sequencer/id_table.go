@@ -45,8 +45,6 @@ type idState struct {
 	isLookupDeferred bool
 	// hasUnreadableHit is true after ReportUnreadableHit. hasHadAttempt is true once attemptCount has been positive.
 	hasUnreadableHit, hasHadAttempt bool
-	// hasSummaryMatch is true after ReportSummaryMatch.
-	hasSummaryMatch bool
 }
 
 // satisfiesAfter reports whether an append that names this request ID as `after` may be ordered. A hit of the

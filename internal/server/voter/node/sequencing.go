@@ -22,7 +22,7 @@ type SequencingDriver interface {
 	// FinishTerm completes all proposals and deliveries, and returns how many of the newest drafts entered no log.
 	FinishTerm() (rejectedCount int)
 	// StartLookup fills in the result of lookup, and later adds it to Inputs.Lookups. Before that, it
-	// may add a copy with IsDeferred, and then one each with HasSummaryMatch and HasUnreadableHit.
+	// may add a copy with IsDeferred, and then one with HasUnreadableHit.
 	StartLookup(lookup Lookup) error
 	// StartDelivery calls replies.Deliver.
 	StartDelivery(replies sequencer.Replies)
@@ -43,8 +43,6 @@ type Lookup struct {
 	IsDeferred bool
 	// HasUnreadableHit is for sequencer.Sequencer.ReportUnreadableHit. The lookup has no result yet.
 	HasUnreadableHit bool
-	// HasSummaryMatch is the same for sequencer.Sequencer.ReportSummaryMatch.
-	HasSummaryMatch bool
 	// requester's term may be over when the result arrives.
 	requester *sequencer.Sequencer
 }
@@ -112,8 +110,6 @@ func (s *Sequencing) ApplyInputs(now clock.Instant, inputs *Inputs) {
 			s.current.DeferLookup(lookup.RequestID)
 		case lookup.HasUnreadableHit:
 			s.current.ReportUnreadableHit(lookup.RequestID)
-		case lookup.HasSummaryMatch:
-			s.current.ReportSummaryMatch(lookup.RequestID)
 		default:
 			s.current.CompleteLookup(lookup.RequestID, lookup.Result, lookup.Err)
 		}

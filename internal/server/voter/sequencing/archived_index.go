@@ -3,7 +3,6 @@ package sequencing
 import (
 	"context"
 	"errors"
-	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,13 +24,6 @@ var errArchivedSearchQueueFull = problem.Errorf(problem.Overloaded, "%d request 
 func (p *lookupPool) deferToArchivedIndex(job lookupJob) {
 	job.reportDeferral()
 	job.reportDeferral = func() {}
-	if requestID, report := job.requestID, job.reportSummaryMatch; report != nil {
-		job.watchArchiveRead(func() {
-			if p.indexer.index.HasSummaryMatch(requestID, 0, math.MaxUint64) {
-				report()
-			}
-		})
-	}
 	select {
 	case p.archivedSearches <- job:
 	default:
@@ -52,7 +44,7 @@ func (p *lookupPool) serveArchivedSearches(ctx context.Context) {
 				result, err := p.lookUpWithArchive(ctx, job.requestID, nil)
 				// A client checks its last append when it reconnects, which an outage of the archive must not prevent.
 				isUnread := err != nil && !errors.As(err, new(batchRequiredError))
-				if isUnread && job.expectedOffset != nil && p.indexer.index.HasSummaryMatch(job.requestID, *job.expectedOffset, *job.expectedOffset+1) {
+				if isUnread && job.expectedOffset != nil && p.indexer.index.HasSummaryMatch(job.requestID, *job.expectedOffset) {
 					result, err = dedup.Result{IsFound: true, Original: dedup.Original{Offset: *job.expectedOffset}}, nil
 				}
 				p.routeResult(job, result, err)
@@ -89,6 +81,12 @@ func (p *Pipeline) SetArchivedIndex(index dedup.ArchivedIndex, logBase event.Log
 func (p *Pipeline) DownloadSummary(ctx context.Context, store dedup.ObjectReader) (isDownloaded bool, _ error) {
 	defer p.indexer.requestMaintenanceIfDue()
 	return p.index.DownloadSummary(ctx, store)
+}
+
+// ScrubSummaries is dedup.Index.ScrubSummaries.
+func (p *Pipeline) ScrubSummaries(waitForTurn func() error) error {
+	defer p.indexer.requestMaintenanceIfDue()
+	return p.index.ScrubSummaries(waitForTurn)
 }
 
 // LacksSummaries returns dedup.Index.LacksSummaries.

@@ -86,7 +86,7 @@ func (p *lookupPool) routeResult(job lookupJob, result dedup.Result, err error) 
 		job.reportDeferral()
 		if isArchived {
 			queue = &p.archiveJobs
-			job.watchArchiveRead(job.reportUnreadableHit)
+			job.watchArchiveRead()
 		} else if isOld {
 			queue = &p.localJobs
 		}
@@ -97,8 +97,9 @@ func (p *lookupPool) routeResult(job lookupJob, result dedup.Result, err error) 
 	job.complete(result, err)
 }
 
-// watchArchiveRead calls report, unless that is nil, before a failure of the job, or after archiveReadTimeout.
-func (j *lookupJob) watchArchiveRead(report func()) {
+// watchArchiveRead calls reportUnreadableHit, unless that is nil, before a failure of the job, or after archiveReadTimeout.
+func (j *lookupJob) watchArchiveRead() {
+	report := j.reportUnreadableHit
 	if report == nil {
 		return
 	}

@@ -145,11 +145,6 @@ func (d *driver) StartLookup(lookup node.Lookup) error {
 			deferred.IsDeferred = true
 			d.inbox.addLookup(deferred)
 		},
-		reportSummaryMatch: func() {
-			matched := lookup
-			matched.HasSummaryMatch = true
-			d.inbox.addLookup(matched)
-		},
 		reportUnreadableHit: func() {
 			unreadable := lookup
 			unreadable.HasUnreadableHit = true

@@ -24,8 +24,6 @@ type lookupJob struct {
 	complete       func(dedup.Result, error)
 	// reportUnreadableHit, unless nil, is called between those two if the batch is archived and its read fails or is late.
 	reportUnreadableHit func()
-	// reportSummaryMatch is the same for a read of the archived index, if an intact summary matches.
-	reportSummaryMatch func()
 	// expectedOffset, unless nil, lets a hit at that offset complete the job without a read of the archive.
 	expectedOffset *event.Offset
 }

@@ -1,0 +1,30 @@
+# The successor of an acknowledged append
+
+**Problem.** An ordered producer names its previous append in `after`, however long ago that was acknowledged. The leader may then be unable to find it: a trim has freed the ID,
+or only a [summary](archived-index.md) has it and the archive is down. Two special cases covered those. A member dropped `after` on a log that it knew to be trimmed, which it learned
+up to 3 s late (hang-1286). The leader accepted a summary's match beside the sender's statement, although the design says that a match proves nothing.
+
+| Option | Verdict |
+|---|---|
+| The statement counts unless the index refutes it | A match and a miss still give different answers, so the match still decides. |
+| The statement counts on a log with a trim or an archived index | Two modes, and members still learn of the change late. |
+| **The statement always counts** | Chosen. The leader already trusts `settled count` for the chain's order, and by P1 an acknowledged append is in the log. |
+
+The member now omits `after` when the chain's position states that the previous append has committed. The leader looks nothing up, and both special cases are gone.
+
+**Cost.** `after` no longer notices that at least three voters went back to old disks under a producer whose connection to its gateway lasted. P1 does not cover that.
+A Go client still compares its last append with the log on each new connection, and a restored or forked cluster has another ID.
+That comparison is the one remaining use of a summary's match: during an outage it only fails to refute the client's own receipt, and orders no append.
+
+## A counterexample: the Kafka producer that reconnects (hang-1285)
+
+The rule about summaries and "an outage of the archive fails only reads of archived events, and repeats of their IDs" cannot both hold for it.
+Its first batch on a new connection has the sequence N. Kafka's protocol does not say whether N-1 was acknowledged, because five batches may have been in flight. Take two logs:
+
+1. The batch that ends at N-1 was stored a week ago, and only a summary has its ID.
+2. That batch is still on its way through another gateway, and the summary matches its ID by chance.
+
+During an outage the leader sees the same in both. Storing N breaks the order in the second, and waiting stops a new append in the first. We wait.
+
+- `UNKNOWN_PRODUCER_ID` would make most clients continue in a new epoch, but in the second log it fails or reorders a batch that only had to wait.
+- An exact table of every producer's last sequence would decide it, and grows with every producer that has ever connected. It is not built.
