@@ -163,6 +163,9 @@ func (r *receiver) reallocatePending(read func([]byte) (int, error)) error {
 	defer scratch.returnToPool()
 	length := len(r.pending) + len(data)
 	r.allocatedBytes = max(length, min(getFrameLength(r.pending), growthFactor*length))
+	if len(r.pending) == 0 {
+		r.allocatedBytes += getSpareBytes(data)
+	}
 	var recycled *recycle.Buffer
 	var memory []byte
 	if r.recyclesReads && r.allocatedBytes <= recycle.MaxBytes && r.remainingCopiedBytes.Load() <= 0 {
@@ -179,4 +182,16 @@ func (r *receiver) reallocatePending(read func([]byte) (int, error)) error {
 func (r *receiver) replaceRecycled(next *recycle.Buffer) {
 	r.recycled.Release()
 	r.recycled = next
+}
+
+// getSpareBytes returns the capacity for the rest of the last frame of data, which starts with a frame. A large frame
+// is then read into its final allocation. It is 0 for a small frame, which is cheaper to copy than to read by itself.
+func getSpareBytes(data []byte) int {
+	for len(data) > getFrameLength(data) {
+		data = data[getFrameLength(data):]
+	}
+	if length := getFrameLength(data); length >= minUncopiedFrameBytes && length <= growthFactor*len(data) {
+		return length - len(data)
+	}
+	return 0
 }

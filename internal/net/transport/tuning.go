@@ -39,6 +39,8 @@ const (
 	// growthFactor bounds a partial frame's buffer relative to the bytes received, so that a
 	// length field alone reserves no memory.
 	growthFactor = 16
+	// minUncopiedFrameBytes is the length from which a partial frame gets its whole allocation at once.
+	minUncopiedFrameBytes = 32 << 10
 	// copiedFrameBytes spans many reads, so that recurring refusals keep the copying on.
 	copiedFrameBytes = 16 * maxScratchBytes
 	// maxScratchBytes is the size of the largest pooled buffer.
