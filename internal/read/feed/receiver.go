@@ -19,8 +19,9 @@ type receiver struct {
 	mutex        sync.Mutex
 	subscription feedplan.Subscription
 	isWatch      bool
-	// standby is the connection of a proven watch, or nil.
-	standby *transport.Conn
+	// conn is nil between connections. isStandby is true once it belongs to a proven watch.
+	conn      *transport.Conn
+	isStandby bool
 }
 
 func (r *receiver) getSubscription() (subscription feedplan.Subscription, isWatch bool) {
@@ -29,20 +30,26 @@ func (r *receiver) getSubscription() (subscription feedplan.Subscription, isWatc
 	return r.subscription, r.isWatch
 }
 
-func (r *receiver) setStandby(conn *transport.Conn) {
+func (r *receiver) setConn(conn *transport.Conn, isStandby bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.standby = conn
+	r.conn, r.isStandby = conn, isStandby
+}
+
+func (r *receiver) hasUnreadBytes() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.conn != nil && r.conn.GetStreamProgress().UnreadBytes > 0
 }
 
 // convertToFeed makes r serve candidate from log position on, if r is a standby at the same source.
 func (r *receiver) convertToFeed(candidate feedplan.Subscription, logPosition event.LogPosition) (isConverted bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isWatch || r.standby == nil || r.subscription.Source != candidate.Source {
+	if !r.isWatch || !r.isStandby || r.subscription.Source != candidate.Source {
 		return false
 	}
 	r.subscription, r.isWatch = candidate, false
-	_ = r.standby.Send(kindSubscribe, encodeLogPosition(logPosition)) // The goroutine reports a closed connection.
+	_ = r.conn.Send(kindSubscribe, encodeLogPosition(logPosition)) // The goroutine reports a closed connection.
 	return true
 }

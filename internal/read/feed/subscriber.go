@@ -43,8 +43,9 @@ func (l *Log) followParents(ctx context.Context) {
 			receivers.Go(func() { s.runReceiver(receiverCtx, started) })
 		}
 	}
-	for ctx.Err() == nil {
-		selection := s.selectParents()
+	for selection := (feedplan.Selection{}); ctx.Err() == nil; {
+		parent := receiverByID[selection.Parent.ID]
+		selection = s.selectParents(parent != nil && parent.hasUnreadBytes())
 		if candidate := selection.Candidate; candidate.ID != 0 && receiverByID[candidate.ID] == nil {
 			for id, watching := range receiverByID {
 				if watching.convertToFeed(candidate, l.LogPosition()) {
@@ -72,11 +73,14 @@ func (l *Log) followParents(ctx context.Context) {
 	}
 }
 
-func (s *subscriber) selectParents() feedplan.Selection {
+func (s *subscriber) selectParents(hasUnreadFrames bool) feedplan.Selection {
 	l := s.log
 	topology, leadership := l.getTopology(), l.config.GetLeadership()
 	l.mutex.Lock()
-	progress := feedplan.Progress{LogPositionIndex: l.view.LogPosition().Index, CommitIndex: max(l.view.GetConfirmedLogPosition().Index, leadership.Commit.Index), ConfirmTime: l.confirmTime}
+	progress := feedplan.Progress{
+		LogPositionIndex: l.view.LogPosition().Index, CommitIndex: max(l.view.GetConfirmedLogPosition().Index, leadership.Commit.Index),
+		ConfirmTime: l.confirmTime, HasUnreadFrames: hasUnreadFrames,
+	}
 	l.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -94,12 +98,13 @@ func (s *subscriber) runReceiver(ctx context.Context, r *receiver) {
 		subscription, isWatch := r.getSubscription()
 		if conn, err = dialSource(ctx, s.log.config.Dialer, subscription.Source.Address, transport.ChannelFeed); err == nil {
 			stopCancellation := context.AfterFunc(ctx, conn.Abort)
+			r.setConn(conn, false)
 			if isWatch {
 				err = s.receiveReports(ctx, conn, r)
 			} else if err = conn.Send(kindSubscribe, encodeLogPosition(s.log.LogPosition())); err == nil {
 				err = s.receiveFeed(ctx, conn, subscription, false)
 			}
-			r.setStandby(nil)
+			r.setConn(nil, false)
 			stopCancellation()
 			conn.Abort()
 		}
@@ -152,7 +157,7 @@ func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, r
 			return s.receiveFeed(ctx, conn, subscription, true)
 		}
 		if s.log.proveWatch(&proof, logPosition) {
-			r.setStandby(conn)
+			r.setConn(conn, true)
 		}
 		s.observeFrame(watch.ID, logPosition.Index, false)
 	}

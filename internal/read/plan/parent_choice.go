@@ -98,7 +98,7 @@ func (s *ParentSelector) findBetterRanked(now clock.Instant) *alternative {
 
 // chooseWatches watches the sources that rank above the parent, and further ones until enough
 // are current. If isSearching, it watches all. The leader is never watched.
-func (s *ParentSelector) chooseWatches(now clock.Instant, role service.Role, isSearching bool) (watches []Subscription) {
+func (s *ParentSelector) chooseWatches(now clock.Instant, role service.Role) (watches []Subscription) {
 	missingCount := followerWatchCount
 	if role == service.RoleGateway {
 		missingCount = gatewayWatchCount
@@ -110,7 +110,7 @@ func (s *ParentSelector) chooseWatches(now clock.Instant, role service.Role, isS
 		// Members of one host fail together, so other hosts are preferred.
 		hasNewHost := func(other *alternative) bool { return !other.isLeader && !slices.Contains(usedHosts, other.GetHost()) }
 		isNeeded := missingCount > 0 && (hasNewHost(source) || !slices.ContainsFunc(s.alternatives[i+1:], hasNewHost))
-		if source.isLeader || source.Endpoint == feeding || !isNeeded && !isBetterRanked && !isSearching {
+		if source.isLeader || source.Endpoint == feeding || !isNeeded && !isBetterRanked && !s.isSearching {
 			source.watch = watch{}
 			continue
 		}

@@ -2,6 +2,7 @@ package feedplan
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -118,6 +119,16 @@ func TestFaultOfLeaderOrOwnPauseChangesNoParent(t *testing.T) {
 		if m.runFor(10 * time.Second); m.candidateCount > 0 || m.leaderRequestCount > 0 {
 			t.Errorf("%s: candidateCount is %d and leaderRequestCount %d, expected 0", name, m.candidateCount, m.leaderRequestCount)
 		}
+	}
+}
+
+func TestMemberThatReadsLateStartsNoSecondFeed(t *testing.T) {
+	m := startTree()
+	late := m.byName["f29"]
+	late.readDelay, late.isImpaired = 500*time.Millisecond, true
+	watches := late.selection.Watches
+	if m.runFor(20 * time.Second); m.candidateCount > 0 || !slices.Equal(late.selection.Watches, watches) {
+		t.Errorf("the member started %d feeds, and changed its watches from %v to %v, expected no change", m.candidateCount, watches, late.selection.Watches)
 	}
 }
 

@@ -22,6 +22,8 @@ type Progress struct {
 	LogPositionIndex, CommitIndex event.Index
 	// ConfirmTime is when the leader last answered a confirmation.
 	ConfirmTime clock.Instant
+	// HasUnreadFrames is true while bytes of the parent wait in the member's socket.
+	HasUnreadFrames bool
 }
 
 // Selection is the set of connections that must be open.
@@ -58,6 +60,8 @@ type ParentSelector struct {
 	// answered after that lag had timed out: it runs, so its pause is not why the others lack the batch.
 	commitLag     lagMeter
 	reconfirmTime clock.Instant
+	// isSearching is true while the member watches all its sources.
+	isSearching bool
 	// deadline is that of the latest Selection.
 	deadline clock.Instant
 }
@@ -113,12 +117,17 @@ func (s *ParentSelector) SelectSubscriptions(now clock.Instant, topology Topolog
 		s.reconfirmTime = min(s.reconfirmTime, progress.ConfirmTime)
 	}
 	isBehindLeader := s.hasElapsed(now, commitDeadline)
-	if s.candidate.ID == 0 {
-		s.chooseCandidate(now, topology)
+	if progress.HasUnreadFrames && s.parent.ID != 0 {
+		// The member itself is late. Another feed or watch would only take more of its CPU time, and of its sources' links.
+		s.deadline = min(s.deadline, now.Add(unreadRecheckInterval))
+	} else {
+		if s.candidate.ID == 0 {
+			s.chooseCandidate(now, topology)
+		}
+		s.isSearching = isBehindLeader || s.hasElapsed(now, s.getSilenceDeadline()) ||
+			s.parent.ID == 0 && slices.ContainsFunc(s.alternatives, func(source *alternative) bool { return source.retryDelay > 0 })
 	}
-	isSearching := isBehindLeader || s.hasElapsed(now, s.getSilenceDeadline()) ||
-		s.parent.ID == 0 && slices.ContainsFunc(s.alternatives, func(source *alternative) bool { return source.retryDelay > 0 })
-	watches := s.chooseWatches(now, topology.Role, isSearching)
+	watches := s.chooseWatches(now, topology.Role)
 	return Selection{
 		Parent: s.parent.Subscription, Candidate: s.candidate.Subscription, Watches: watches,
 		MustConfirm: isBehindLeader && s.reconfirmTime == clock.Never, Deadline: s.deadline,

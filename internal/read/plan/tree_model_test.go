@@ -52,6 +52,8 @@ type treeMember struct {
 	sendDelay            time.Duration
 	// lossRate is the share of frames that wait 200 ms for a retransmission.
 	lossRate float64
+	// readDelay is how long each frame with batches waits in the member's socket.
+	readDelay time.Duration
 }
 
 type treeStream struct {
@@ -139,10 +141,15 @@ func (m *treeModel) runFor(duration time.Duration) {
 
 func (m *treeModel) stepMember(member *treeMember) {
 	mustSelect := m.now >= member.selection.Deadline
+	member.HasUnreadFrames = false
 	for _, stream := range member.streams {
 		m.sendFrame(stream, member)
 		for ; !member.isPaused && len(stream.frames) > 0 && stream.frames[0].arrivalTime <= m.now; stream.frames = stream.frames[1:] {
 			frame := stream.frames[0]
+			if frame.hasBatches && m.now < frame.arrivalTime.Add(member.readDelay) {
+				member.HasUnreadFrames = member.HasUnreadFrames || stream.id == member.selection.Parent.ID
+				break
+			}
 			if frame.hasBatches {
 				member.LogPositionIndex = max(member.LogPositionIndex, frame.index)
 			}

@@ -36,6 +36,8 @@ const (
 	commitLagTolerance = 150 * time.Millisecond
 	// budgetInterval is the duration of a feed that counts as one request of the hedge budget.
 	budgetInterval = 50 * time.Millisecond
+	// unreadRecheckInterval is how long the choice of another parent waits for the member to read what its parent has sent.
+	unreadRecheckInterval = 5 * time.Millisecond
 	// failedSilence is the silence from which a parent's replacement is no hedge, and needs no budget.
 	failedSilence = time.Second
 
