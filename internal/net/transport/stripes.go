@@ -50,8 +50,8 @@ type stripeSet struct {
 	offers *stripeOffers
 	// attached is nil, or has stripeCount elements.
 	attached atomic.Pointer[[]*stripe]
-	// receiveNumber belongs to the receiving goroutine.
-	receiveNumber int
+	// receiveNumber is changed only by the receiving goroutine.
+	receiveNumber atomic.Int32
 
 	mutex                 sync.Mutex
 	sendNumber, turnBytes int
@@ -98,15 +98,16 @@ func (s *stripeSet) queueFrame(kind Kind, payloadLength int, parts [][]byte) err
 func (s *stripeSet) receiveFrame() (frame Frame, err error) {
 	for err == nil {
 		stripes := s.listStripes()
-		if s.receiveNumber == 0 {
+		number := s.receiveNumber.Load()
+		if number == 0 {
 			frame, err = s.conn.receiveFrame()
 		} else {
-			frame, err = stripes[s.receiveNumber-1].takeFrame(s.conn.receiver.deadline)
+			frame, err = stripes[number-1].takeFrame(s.conn.receiver.deadline)
 		}
 		switch {
 		case err != nil:
 		case frame.Kind == kindNextStripe && s.listStripes() != nil:
-			s.receiveNumber = s.receiveNumber%stripeCount + 1
+			s.receiveNumber.Store(number%stripeCount + 1)
 		case frame.Kind == kindAttachStripes && s.offers != nil && stripes == nil:
 			err = s.acceptStripes(frame.Payload)
 		default:
@@ -119,6 +120,17 @@ func (s *stripeSet) receiveFrame() (frame Frame, err error) {
 		}
 	}
 	return Frame{}, err
+}
+
+// HasUnreadBytes reports whether the next bytes for Receive have arrived, and wait for it. Any goroutine may call it.
+func (c *Conn) HasUnreadBytes() bool {
+	if c.stripes != nil {
+		if number := c.stripes.receiveNumber.Load(); number > 0 {
+			next := c.stripes.listStripes()[number-1]
+			return len(next.frames) > 0 || next.HasUnreadBytes()
+		}
+	}
+	return c.GetStreamProgress().UnreadBytes > 0
 }
 
 func (s *stripeSet) countBytesLocked(byteCount int) {

@@ -82,6 +82,26 @@ func TestStripesKeepTheOrderOfFramesAndDeliverTheLastOnes(t *testing.T) {
 	}
 }
 
+func TestUnreadBytesAreThoseOfTheNextStream(t *testing.T) {
+	dialed, accepted := dialStriped(t)
+	for range stripeCount + 1 {
+		requireError(t, dialed.Send(1, make([]byte, stripeTurnBytes)), nil)
+		requireError(t, dialed.Send(2), nil)
+		_, err := accepted.Receive()
+		requireError(t, err, nil)
+		_, err = accepted.Receive()
+		if requireError(t, err, nil); accepted.HasUnreadBytes() {
+			t.Fatal("bytes are unread after the last frame")
+		}
+	}
+	requireError(t, dialed.Send(3), nil)
+	for deadline := time.Now().Add(2 * time.Minute); !accepted.HasUnreadBytes(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a frame on a stripe does not count as unread")
+		}
+	}
+}
+
 func TestOnlyABusyConnectionDialsStripes(t *testing.T) {
 	dialed, _ := dialStripable(t)
 	stripes := dialed.stripes

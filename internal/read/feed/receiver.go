@@ -39,7 +39,7 @@ func (r *receiver) setConn(conn *transport.Conn, isStandby bool) {
 func (r *receiver) hasUnreadBytes() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.conn != nil && r.conn.GetStreamProgress().UnreadBytes > 0
+	return r.conn != nil && r.conn.HasUnreadBytes()
 }
 
 // convertToFeed makes r serve candidate from log position on, if r is a standby at the same source.

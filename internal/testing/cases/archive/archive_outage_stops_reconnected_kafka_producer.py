@@ -12,7 +12,7 @@ def check_new_append_succeeds():
     gateway, producers = start_idle_producers_of_summarized_appends(["kafka"])
     stop_members([gateway], signal.SIGKILL)
     gateway.start_process()
-    wait_until(gateway.is_ready, "the gateway to be ready", 60)
+    wait_until(gateway.is_ready, "the gateway to be ready")
     if not IS_CONTROL:
         stop_archive()
     error = producers.append_event("kafka", "kafka-2")

@@ -22,7 +22,7 @@ def check_new_appends_succeed():
     # The next leader does not have these request IDs in its memory.
     stop_members(cluster.voters, signal.SIGTERM)
     start_members(cluster.voters)
-    wait_until(lambda: are_ready(cluster.members), "all members to be ready", 60)
+    wait_until(lambda: are_ready(cluster.members), "all members to be ready")
     if not IS_CONTROL:
         trim_log(cluster, len(KINDS))
     errors = {kind: error for kind in KINDS if (error := producers.append_event(kind, f"{kind}-2"))}
