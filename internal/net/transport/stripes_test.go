@@ -133,7 +133,7 @@ func TestFailureOfAnIdleStripeClosesTheConnection(t *testing.T) {
 func TestReceiveDeadlineAppliesToStripes(t *testing.T) {
 	dialed, accepted := dialStriped(t)
 	requireError(t, dialed.Send(1, make([]byte, stripeTurnBytes)), nil)
-	for accepted.stripes.receiveNumber == 0 {
+	for accepted.stripes.receiveNumber.Load() == 0 {
 		requireError(t, dialed.Send(1), nil)
 		_, err := accepted.Receive()
 		requireError(t, err, nil)

@@ -3,11 +3,13 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -24,10 +26,12 @@ import (
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
-const (
-	archiveLatency = 50 * time.Millisecond
+const archiveLatency = 50 * time.Millisecond
+
+var (
 	// Each interface replays its own archivedReplayEvents, so none finds the reads of another in a cache.
-	archivedReplayEvents = 400_000
+	archivedReplayEvents = flag.Int("replay-events", 400_000, "events that BenchmarkArchiveReplay reads through each interface")
+	replayExecutable     = flag.String("replay-executable", "quorlog", "program of the members and the CLI in BenchmarkArchiveReplay")
 )
 
 // slowBucket is an S3 server in memory, whose reads take archiveLatency once isSlow is set.
@@ -66,19 +70,19 @@ func (s *slowBucket) ServeHTTP(writer http.ResponseWriter, request *http.Request
 // countLines returns once source has had archivedReplayEvents lines with prefix.
 func countLines(b *testing.B, source io.Reader, prefix string) {
 	lines, count := bufio.NewScanner(bufio.NewReaderSize(source, 1<<20)), 0
-	for lines.Buffer(make([]byte, 1<<20), 1<<22); count < archivedReplayEvents && lines.Scan(); {
+	for lines.Buffer(make([]byte, 1<<20), 1<<22); count < *archivedReplayEvents && lines.Scan(); {
 		if bytes.HasPrefix(lines.Bytes(), []byte(prefix)) {
 			count++
 		}
 	}
-	if count < archivedReplayEvents {
+	if count < *archivedReplayEvents {
 		b.Fatalf("the output ended after %d events: %v", count, lines.Err())
 	}
 }
 
 func replayHTTPPages(b *testing.B, baseURL string, from client.Offset) {
 	var body bytes.Buffer
-	for end := from + archivedReplayEvents; from < end; body.Reset() {
+	for end := from + client.Offset(*archivedReplayEvents); from < end; body.Reset() {
 		response, err := http.Get(fmt.Sprintf("%s/v1/events?limit=10000&from=%d", baseURL, from))
 		requireNoError(b, err)
 		_, err = body.ReadFrom(response.Body)
@@ -97,10 +101,10 @@ func BenchmarkArchiveReplay(b *testing.B) {
 	b.Setenv("AWS_ACCESS_KEY_ID", "id")
 	b.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	cluster := connectToKafka(startPlannedCluster(b, planCluster(b, localcluster.Config{
-		VoterCount: 5, FollowerCount: 1, GatewayCount: 2,
+		VoterCount: 5, FollowerCount: 1, GatewayCount: 2, HasReleasedMembers: *replayExecutable != "quorlog",
 		Archive: archive.Options{Config: objectstore.Config{Location: "s3://events?endpoint=" + server.URL}, WindowBytes: 64 << 20, Interval: time.Second},
 		WrapCommand: func(member localcluster.Member) []string {
-			return append(member.Command, "--tail-size", "4MiB", "--cache-size", "1MiB")
+			return slices.Concat([]string{*replayExecutable}, member.Command[1:], []string{"--tail-size", "4MiB", "--cache-size", "1MiB"})
 		},
 	})))
 	follower, events := cluster.GetMember("follower-1"), generateMixedEvents(100_000)
@@ -118,7 +122,7 @@ func BenchmarkArchiveReplay(b *testing.B) {
 		run  func(from client.Offset)
 	}{
 		{"native_pages", func(from client.Offset) {
-			for next := from; next < from+archivedReplayEvents; {
+			for next := from; next < from+client.Offset(*archivedReplayEvents); {
 				page, err := reader.Read(b.Context(), client.ReadRequest{From: next, Limit: service.MaxPageEvents})
 				requireNoError(b, err)
 				requireEvents(&next, page.Records)
@@ -128,13 +132,13 @@ func BenchmarkArchiveReplay(b *testing.B) {
 			next := from
 			for page, err := range reader.TailPages(b.Context(), from) {
 				requireNoError(b, err)
-				if requireEvents(&next, page.Records); next >= from+archivedReplayEvents {
+				if requireEvents(&next, page.Records); next >= from+client.Offset(*archivedReplayEvents) {
 					break
 				}
 			}
 		}},
 		{"cli", func(from client.Offset) {
-			command := exec.CommandContext(b.Context(), "quorlog", "read", "--servers", follower.Address, "--from", fmt.Sprint(from), "--limit", fmt.Sprint(archivedReplayEvents))
+			command := exec.CommandContext(b.Context(), *replayExecutable, "read", "--servers", follower.Address, "--from", fmt.Sprint(from), "--limit", fmt.Sprint(*archivedReplayEvents))
 			output, err := command.StdoutPipe()
 			requireNoError(b, err)
 			requireNoError(b, command.Start())
@@ -151,7 +155,7 @@ func BenchmarkArchiveReplay(b *testing.B) {
 		{"kafka", func(from client.Offset) {
 			consumer := cluster.newFranzClient(kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{cluster.topic: {0: kgo.NewOffset().At(int64(from))}}))
 			defer consumer.Close()
-			for next := from; next < from+archivedReplayEvents; {
+			for next := from; next < from+client.Offset(*archivedReplayEvents); {
 				fetches := consumer.PollFetches(b.Context())
 				requireNoError(b, fetches.Err())
 				fetches.EachRecord(func(record *kgo.Record) {
@@ -162,7 +166,7 @@ func BenchmarkArchiveReplay(b *testing.B) {
 	}
 
 	// The gaps exceed what a replay reads ahead.
-	const stride = archivedReplayEvents + 200_000
+	stride := *archivedReplayEvents + 200_000
 	producer := cluster.native.NewProducer(client.ProducerConfig{})
 	for offset, batch := 0, make([]client.Event, 200); offset < len(replays)*stride+700_000; offset += len(batch) {
 		for i := range batch {
@@ -178,7 +182,7 @@ func BenchmarkArchiveReplay(b *testing.B) {
 	for i, replay := range replays {
 		startTime, startBytes := time.Now(), bucket.readBytes.Load()
 		replay.run(client.Offset(i * stride))
-		b.ReportMetric(archivedReplayEvents/time.Since(startTime).Seconds(), replay.name+"_events/s")
+		b.ReportMetric(float64(*archivedReplayEvents)/time.Since(startTime).Seconds(), replay.name+"_events/s")
 		b.ReportMetric(float64(bucket.readBytes.Load()-startBytes)/1e6, replay.name+"_MB")
 	}
 }
