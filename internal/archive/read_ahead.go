@@ -148,8 +148,28 @@ func (r *readAhead) needsChunkLocked(current *replay, limit event.Index) bool {
 	}
 	isSequential := spanBytes >= minReplayBytes && 2*current.readBytes >= spanBytes
 	windowBytes := min(windowGrowthFactor*spanBytes, maxWindowBytes, max(r.maxBytes/activeCount-2*chunkBytes, chunkBytes))
-	hasRoom := current.nextAddress < current.end+windowBytes && r.heldBytes+chunkBytes <= r.maxBytes
-	return isSequential && hasRoom && current.lastIndex < limit && current.ctx.Err() == nil
+	hasRoom := current.nextAddress < current.end+windowBytes
+	return isSequential && hasRoom && current.lastIndex < limit && current.ctx.Err() == nil && r.freeChunkMemoryLocked(current)
+}
+
+// freeChunkMemoryLocked reports whether one more chunk fits maxBytes. To that end it discards the last chunks of replays that have
+// more than current. A replay that has ended or paused would otherwise keep a window from the time when it had no competitor.
+func (r *readAhead) freeChunkMemoryLocked(current *replay) bool {
+	for r.heldBytes+chunkBytes > r.maxBytes {
+		largest := slices.MaxFunc(r.replays, func(a, b *replay) int { return len(a.chunks) - len(b.chunks) })
+		if len(largest.chunks) <= len(current.chunks)+1 {
+			return false
+		}
+		last := largest.chunks[len(largest.chunks)-1]
+		select {
+		case <-last.done:
+		default:
+			return false // Its read still holds the memory.
+		}
+		largest.chunks, r.heldBytes = slices.Delete(largest.chunks, len(largest.chunks)-1, len(largest.chunks)), r.heldBytes-last.length
+		largest.lastIndex, largest.nextAddress = last.previous.Index, last.endAddress-last.length
+	}
+	return true
 }
 
 // fillReplay starts reads until the window is full. After an error it stops, and the reader's own read reports that.

@@ -74,6 +74,26 @@ func TestReplaysWaitForFewReadsOfTheStore(t *testing.T) {
 	}
 }
 
+func TestAbandonedReplaysDoNotDelayTheNextOne(t *testing.T) {
+	store, catalog, _ := buildArchive(t, buildLargeLog(), 2048)
+	synctest.Test(t, func(t *testing.T) {
+		store.readDelay = storeLatency
+		ahead := newReadAhead(NewReader(store, time.Minute), 16*chunkBytes)
+		for _, from := range []int{2048, 1216} {
+			segmenttest.RequireNoError(t, replayLog(t, ahead, catalog, from, from+256))
+			time.Sleep(2 * storeLatency)
+		}
+		startTime := time.Now()
+		segmenttest.RequireNoError(t, replayLog(t, ahead, catalog, 0, 768))
+		if waitCount := time.Since(startTime) / storeLatency; waitCount > 9 {
+			t.Errorf("the replay waited for %d reads", waitCount)
+		}
+		// The first replay continues after it has lost chunks.
+		segmenttest.RequireNoError(t, replayLog(t, ahead, catalog, 2048+256, 3072))
+		requireReleasedMemory(t, ahead)
+	})
+}
+
 func TestScatteredReadsCauseNoReadAhead(t *testing.T) {
 	store, catalog, _ := buildArchive(t, buildLargeLog(), len(buildLargeLog()))
 	synctest.Test(t, func(t *testing.T) {
