@@ -6,29 +6,55 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 func TestReadSelectsEvents(t *testing.T) {
-	t.Parallel()
 	cluster := newClient(t, client.Config{}, startServer(t, servicetest.FillLog(t, 3, 3, 10).NewBackend()).address)
 	for request, expected := range map[*client.ReadRequest][2]client.Offset{
-		{}:                           {0, 9},
-		{From: 2, Limit: 5}:          {2, 7},
-		{From: 100}:                  {100, 100},
-		{From: 9, Wait: time.Minute}: {9, 9},
+		{}:                  {0, 9},
+		{From: 2, Limit: 5}: {2, 7},
+		{From: 100}:         {100, 100},
 		{Since: servicetest.StartTime.Add(time.Second)}:      {3, 9},
 		{Since: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}: {9, 9},
 	} {
-		ctx, cancel := context.WithTimeout(t.Context(), expiringTimeout)
-		page, err := cluster.Read(ctx, *request)
-		cancel()
+		page, err := cluster.Read(t.Context(), *request)
 		if err != nil || page.NextOffset != expected[1] || len(page.Records) != int(expected[1]-expected[0]) || len(page.Records) > 0 && page.Records[0].Offset != expected[0] {
 			t.Fatalf("request %+v: page is %+v, expected offsets %v, error %v", request, page, expected, err)
 		}
 	}
 	_, err := cluster.Read(t.Context(), client.ReadRequest{Limit: -1})
 	expectError(t, err, client.ErrInvalidRequest)
+}
+
+// waitRecorder answers a read without its wait, which it sends to waits.
+type waitRecorder struct {
+	service.Reader
+	waits chan time.Duration
+}
+
+func (r waitRecorder) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if request.Wait > 0 {
+		r.waits <- request.Wait
+	}
+	request.Wait = 0
+	return r.Reader.Read(ctx, request)
+}
+
+func TestWaitEndsBeforeTheDeadline(t *testing.T) {
+	const timeout = 50 * time.Second
+	backend, waits := servicetest.FillLog(t, 3, 3, 10).NewBackend(), make(chan time.Duration, 100)
+	backend.Reader = waitRecorder{backend.Reader, waits}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	page, err := newClient(t, client.Config{}, startServer(t, backend).address).Read(ctx, client.ReadRequest{From: 9, Wait: time.Minute})
+	if err != nil || page.NextOffset != 9 || len(page.Records) != 0 || len(waits) == 0 {
+		t.Fatalf("the page is %+v with error %v after %d waits, expected an empty one at offset 9 after a wait", page, err, len(waits))
+	}
+	if wait := <-waits; wait > timeout-100*time.Millisecond {
+		t.Errorf("the server got a wait of %s, expected it to leave time for the reply within %s", wait, timeout)
+	}
 }
 
 func TestReadDoesNotWaitForATimeBeyondItsWait(t *testing.T) {
