@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/testing/chaos/netfault"
-	"github.com/quorlog/quorlog/internal/tools/loadgen"
 )
 
 // direction selects packets from the viewpoint of the members that have a fault.
@@ -103,7 +102,7 @@ func capBandwidth(loadMultiple float64) fault {
 	name := fmt.Sprintf("cap link at %.1fx load", loadMultiple)
 	return fault{name: name, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
 		for _, address := range r.listIPs(names) {
-			conditions.Caps = append(conditions.Caps, netfault.Cap{Address: address, BytesPerSecond: int(loadMultiple * loadgen.MeanEventBytes * float64(r.config.Rate))})
+			conditions.Caps = append(conditions.Caps, netfault.Cap{Address: address, BytesPerSecond: int(loadMultiple * float64(r.computeLoadBytesPerSecond()))})
 		}
 		return conditions
 	}}

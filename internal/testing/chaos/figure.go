@@ -48,9 +48,9 @@ func (r *run) measureFigures(startTime, endTime time.Time) error {
 	result, timeline := &r.result, r.result.Load.Timeline
 	r.addLoadFigures(window{start, end}, timeline.Duration)
 	result.Figures[figureElections] = Figure(result.findTerm(end) - result.findTerm(start))
-	stalls, loadStart := r.stallMonitor.ListStalls(), startTime.Add(-start)
-	result.Figures[figureLongestStall] = convertToMilliseconds(stalls.FindLongest(loadStart, endTime))
-	result.Figures[figureJustifiedElections] = countJustifiedElections(result.Leaders, stalls, loadStart, window{start, end})
+	loadStart := startTime.Add(-start)
+	result.Figures[figureLongestStall] = convertToMilliseconds(r.machine.listStalls().FindLongest(loadStart, endTime))
+	result.Figures[figureJustifiedElections] = r.machine.countJustifiedElections(result.Leaders, loadStart, window{start, end})
 
 	if count := r.network.CountLostPackets(); count > 0 {
 		result.Figures[figureLostPackets] = Figure(count)

@@ -9,7 +9,7 @@ const (
 	FootprintSmall Footprint = "small"
 	// FootprintLarge is about four cores and 10 GB of memory.
 	FootprintLarge Footprint = "large"
-	// FootprintExclusive is every core that the scenario may use: it needs a high rate, or raises its load until the cluster falls behind.
+	// FootprintExclusive is every core that the scenario may use: it raises its load until the cluster falls behind.
 	FootprintExclusive Footprint = "exclusive"
 )
 
@@ -19,9 +19,9 @@ var Footprints = []Footprint{FootprintSmall, FootprintLarge, FootprintExclusive}
 // GetFootprint tells a caller how many scenarios it can run at once.
 func (s Scenario) GetFootprint() Footprint {
 	switch {
-	case s.overloadsCluster || s.minRate > 0:
+	case s.overloadsCluster:
 		return FootprintExclusive
-	case s.indexedIDCount > 0:
+	case s.indexedIDCount > 0 || s.minBytesPerSecond > 0:
 		return FootprintLarge
 	default:
 		return FootprintSmall

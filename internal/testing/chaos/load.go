@@ -43,10 +43,18 @@ func (r *run) planLoad() loadgen.Config {
 		config.Protocol, config.Rate, config.SecondaryRate = loadgen.ProtocolClient, r.config.Rate, min(config.Rate, maxSecondaryRate)
 		config.RampDuration = clientRampDuration
 	}
+	if r.computeLoadBytesPerSecond() > loadgen.MeanEventBytes*r.config.Rate {
+		// The secondary load is a thirtieth of the bytes, as at 30,000 appends a second.
+		config.SecondaryRate, config.EventBytes = max(1, r.config.Rate/30), r.scenario.minBytesPerSecond/r.config.Rate
+	}
 	if r.scenario.losesLog {
 		config.Timeout = lostLogTimeout
 	}
 	return config
+}
+
+func (r *run) computeLoadBytesPerSecond() int {
+	return max(loadgen.MeanEventBytes*r.config.Rate, r.scenario.minBytesPerSecond)
 }
 
 func startLoad(r *run) (err error) {

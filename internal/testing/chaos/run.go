@@ -14,7 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/chaos/netfault"
-	"github.com/quorlog/quorlog/internal/testing/chaos/stall"
 	"github.com/quorlog/quorlog/internal/tools/checker"
 	"github.com/quorlog/quorlog/internal/tools/loadgen"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
@@ -83,12 +82,12 @@ type run struct {
 	result       Result
 	measurements []func(*observations)
 
-	directory    string
-	cluster      *localcluster.Cluster
-	load         *loadgen.Generator
-	network      netfault.Network
-	stallMonitor *stall.Monitor
-	disks        map[string]*disk
+	directory string
+	cluster   *localcluster.Cluster
+	load      *loadgen.Generator
+	network   netfault.Network
+	machine   *machineRecord
+	disks     map[string]*disk
 	// startTime is when the first load started.
 	startTime clock.Instant
 	// controlWindow is the time without a fault before the first step.
@@ -121,7 +120,6 @@ type run struct {
 // files. What went wrong in the cluster is in the Result. An error means that the scenario was
 // interrupted, or that its output could not be written.
 func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) {
-	config.Rate = max(config.Rate, scenario.minRate)
 	if scenario.maxRate > 0 {
 		config.Rate = min(config.Rate, scenario.maxRate)
 	}
@@ -147,7 +145,7 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 	}
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
-	err := composeSteps(startCluster, startStallMonitor, startLoad)(r)
+	err := composeSteps(startCluster, startMachineRecord, startLoad)(r)
 	r.addFailure(err)
 	if err == nil {
 		r.executeScenario(ctx)

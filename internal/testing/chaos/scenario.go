@@ -30,8 +30,8 @@ type Scenario struct {
 	memberFlags map[service.Role][]string
 	// maxRate, unless 0, lowers Config.Rate so that a long run fits the disk.
 	maxRate int
-	// minRate raises Config.Rate.
-	minRate int
+	// minBytesPerSecond enlarges the events if Config.Rate has fewer bytes.
+	minBytesPerSecond int
 	// overloadsCluster means that the steps raise the load until the cluster falls behind.
 	overloadsCluster bool
 	// saturatesMachine means that the steps' own generators leave this process short of CPU time.

@@ -25,9 +25,10 @@ func TestOnlyAStallOfTheMachineJustifiesAnElection(t *testing.T) {
 		"earlier stall like a pause": {stall.Stalls{createStall(0, 1000, 200)}, true},
 		"later stall":                {stall.Stalls{createStall(0, 10_001, 2000)}, false},
 	} {
+		machine := machineRecord{listStalls: func() stall.Stalls { return test.stalls }}
 		result := Result{Figures: map[string]Figure{
 			figureElections: 1, figureFailed: 1, figureFalseDeaths: 1,
-			figureJustifiedElections: countJustifiedElections(leaders, test.stalls, loadStart, window{0, time.Minute}),
+			figureJustifiedElections: machine.countJustifiedElections(leaders, loadStart, window{0, time.Minute}),
 		}}
 		if result.evaluateTargets([]Target{noElection}); (len(result.Failures) == 0) != test.isJustified || result.AreTargetsMet() {
 			t.Errorf("%s: the failures are %q, expected a missed target that is justified: %t", name, result.Failures, test.isJustified)
