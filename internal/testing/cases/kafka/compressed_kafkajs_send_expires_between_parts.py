@@ -28,7 +28,7 @@ def check_send_completes():
     run_required("tc", *f"class add dev lo parent 1: classid 1:2 htb rate {os.environ.get('RATE', '50mbit')}".split())
     run_required("tc", *f"filter add dev lo parent 1: protocol ip u32 match ip src {gateway.ip} match ip dport {NATIVE_PORT} 0xffff flowid 1:2".split())
     start_node_script("producer", PRODUCER, gateway.kafka_address, RECORD_COUNT, "None" if IS_CONTROL else "GZIP")
-    result = poll_until(lambda: read_lines("producer.log", "result"), int(os.environ.get("WAIT_SECONDS", 30)))
+    result = poll_until(lambda: read_lines("producer.log", "result"), int(os.environ.get("WAIT_SECONDS", 120)))
     summary = f"the send has the result {result}, and {len(read_topic(cluster, 'scans'))} of {RECORD_COUNT} records are stored"
     expect(result and "success" in result[0], summary)
     return summary

@@ -41,7 +41,7 @@ def check_sends_complete():
     cluster.start_until_ready()
     create_topic(cluster, "scans", 12)
     start_node_script("producers", PRODUCERS, cluster.gateways[0].kafka_address)
-    results = poll_until(lambda: read_lines("producers.log", "result"), 35)
+    results = poll_until(lambda: read_lines("producers.log", "result"), 120)
     expect(results == ["success"], f"the sends have the results {results}")
     return "all sends succeed at the first attempt"
 

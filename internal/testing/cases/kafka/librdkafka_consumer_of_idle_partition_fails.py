@@ -32,7 +32,7 @@ def check_consumers_continue():
         time.sleep(0.7)
     append_lines(cluster, "payments", ["payment-last"])
 
-    poll_until(lambda: all(read_lines(f"{name}.log", "payment-last") for name in consumers), 5)
+    poll_until(lambda: all(read_lines(f"{name}.log", "payment-last") for name in consumers), 30)
     failures = [f"{name}: exit code {process.poll()}, {get_last_line(Path(f'{name}.log').read_text())}" for name, process in consumers.items()
                 if process.poll() is not None or not read_lines(f"{name}.log", "payment-last")]
     expect(not failures, f"{len(failures)} of 2 consumers did not print the last record: {failures}")

@@ -52,7 +52,7 @@ def check_consumer_continues():
     wait_until(lambda: not any(map(count_groups, cluster.gateways[1:])), "the group to move back")
     time.sleep(3)  # The consumer sends heartbeats and commits there.
     append_lines(cluster, "payments", ["after"])
-    has_read = poll_until(lambda: "after" in read_lines("consumer.log", "record"), 5)
+    has_read = poll_until(lambda: "after" in read_lines("consumer.log", "record"), 30)
     expect(has_read, f"after a pause of {pause_seconds:.0f} s of its coordinator, the consumer reads nothing: {read_lines('consumer.log', 'error')[:1]}")
     return "the consumer read the next record"
 

@@ -8,7 +8,7 @@ import json
 import time
 from datetime import datetime, timezone
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, require, run_case, run_command, start_process
+from harness import IS_CONTROL, QUORLOG, Cluster, expect, require, run_case, run_command, start_process, wait_until
 from lib_reads import create_slow_disk_wrapper
 
 SYNC_DELAY_MICROSECONDS, PERIOD_COUNT = 50_000, 20
@@ -20,7 +20,7 @@ def check_periods_cover_all_offsets():
         voter.executable = wrapper
     cluster.start_until_ready()
     start_process("bench.log", QUORLOG, "bench", "--servers", cluster.servers, "--rate", 1000, "--duration", "60s")
-    time.sleep(2)
+    wait_until(lambda: cluster.voters[0].get_status().get("end_offset", 0) > 1000, "the load to start")
     offsets, since = [], datetime.now(timezone.utc).isoformat()
     for _ in range(PERIOD_COUNT):
         time.sleep(0.3)

@@ -6,7 +6,7 @@ Control: all five voters run."""
 import datetime
 import time
 
-from harness import IS_CONTROL, Cluster, expect, list_warnings, run_case, run_required, start_members, stop_members
+from harness import IS_CONTROL, Cluster, expect, list_warnings, run_case, run_required, start_members, stop_members, wait_until
 from lib_known import find_leader_among, read_page, set_clock_offset
 
 PREVIOUS_RELEASE = "781a785"
@@ -18,7 +18,7 @@ def check_since_finds_event():
     stop_members(cluster.voters)
     slow, *others = running = cluster.voters if IS_CONTROL else cluster.voters[:3]
     start_members([slow])
-    time.sleep(1)
+    wait_until(slow.get_status, f"{slow.name} to answer")
     set_clock_offset(slow, -50)
     start_members(others)
     leader = find_leader_among(running)

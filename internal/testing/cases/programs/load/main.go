@@ -45,6 +45,18 @@ var (
 
 func getElapsed() time.Duration { return time.Since(startTime) }
 
+// runningTime is getElapsed without the stalls of this process, such as when a hypervisor withholds its CPUs.
+var runningTime atomic.Int64
+
+func getRunningTime() time.Duration { return time.Duration(runningTime.Load()) }
+
+func countRunningTime() {
+	const interval = 50 * time.Millisecond
+	for range time.Tick(interval) { // A ticker drops the ticks that its reader misses.
+		runningTime.Add(int64(interval))
+	}
+}
+
 var reportMutex sync.Mutex
 var violationCounts, statistics = map[string]int{}, map[string]int{}
 
@@ -222,6 +234,7 @@ func main() {
 	writerContext, stopWriters = context.WithCancel(context.Background())
 	readerContext, stopReaders = context.WithCancel(context.Background())
 	intensity.Store(100)
+	go countRunningTime()
 	go func() {
 		for {
 			time.Sleep(time.Duration(500+rand.IntN(3000)) * time.Millisecond)

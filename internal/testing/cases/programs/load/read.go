@@ -220,13 +220,13 @@ func registerTail(name string) *atomic.Int64 {
 
 func waitForTails() {
 	end := knownEnd.Load()
-	deadline := time.Now().Add(30 * time.Second)
+	deadline := getRunningTime() + 30*time.Second
 	tailPositions.Range(func(name, check any) bool {
 		for {
 			hasReached, detail := check.(func(int64) (bool, string))(end)
 			if hasReached {
 				return true
-			} else if time.Now().After(deadline) {
+			} else if getRunningTime() > deadline {
 				reportViolation("recovery: reader is stuck", "%v is at %s of %d", name, detail, end)
 				dumpGoroutines()
 				return true

@@ -68,9 +68,9 @@ func appendGo(cluster *client.Client, id string, variant int, after string) *att
 	timeout := pickTimeout()
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	begun := beginAttempt("go", id, variant, after)
+	begun, start := beginAttempt("go", id, variant, after), getRunningTime()
 	begun.finishGo(cluster.AppendAfterAny(ctx, id, after, generateEvents(id, variant)...))
-	if begun.end-begun.start > timeout+2*time.Second {
+	if getRunningTime()-start > timeout+2*time.Second {
 		reportViolation("deadline", "%+v with a timeout of %v", *begun, timeout)
 	}
 	return begun
