@@ -39,4 +39,4 @@ In the product, with the leader's CPU as the limit, 700,000 offered gave the sam
 ## A voter that is a second behind
 
 The leader and the forwarders now also keep the batches of the last 1.1 s, while their tails stay within half of the backlog's memory. That is what 16 MiB were at peak load.
-The age comes from the batches' timestamps, so it needs no estimate of a rate. A voter whose hypervisor withheld three cores stayed in replication, 1,000,000 events behind.
+Our first rule compared the batches' timestamps. It let any burst stay in memory until the next commit, and be resent on the leader's link. The limit is now the least that was committed in each of the last four periods.

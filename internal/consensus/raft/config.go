@@ -16,7 +16,7 @@ type Limits struct {
 	// ResendBytes is how far behind the commit index the leader still serves a voter. A voter
 	// that is further behind pulls from other members. It is also the committed part of the tail.
 	ResendBytes int64
-	// ResendDuration extends ResendBytes to the batches of that much log time, while the tail has at most half of BacklogBytes.
+	// ResendDuration extends ResendBytes to what a sustained load commits in that time, while the tail has at most half of BacklogBytes.
 	ResendDuration time.Duration
 	// BacklogBytes bounds the batches that wait for the local disk.
 	BacklogBytes int64

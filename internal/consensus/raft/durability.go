@@ -76,8 +76,7 @@ func (r *Replica) mergeBatches(previous event.LogPosition, batches []event.Batch
 func (r *Replica) commitThrough(index event.Index) {
 	if index > r.log.commitIndex {
 		r.effects.Committed = append(r.effects.Committed, r.log.listBatches(r.log.commitIndex, index, math.MaxInt64)...)
-		r.log.commitIndex = index
-		r.log.releaseOldBatches(&r.config.Limits)
+		r.log.commitThrough(index, &r.config.Limits)
 	}
 }
 

@@ -1,6 +1,11 @@
 package raft
 
-import "github.com/quorlog/quorlog/internal/base/event"
+import (
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+)
 
 // tail is the end of the log, in memory. It holds every batch that is uncommitted or not yet
 // durable, so the protocol never reads the disk.
@@ -13,6 +18,7 @@ type tail struct {
 	entries      []tailEntry
 	commitIndex  event.Index
 	durableIndex event.Index
+	load         loadMeter
 }
 
 type tailEntry struct {
@@ -94,11 +100,30 @@ func (t *tail) releaseOldBatches(limits *Limits) {
 	}
 }
 
-// isRecent reports whether the batches after index, which is not before the base, are within Limits.ResendBytes or Limits.ResendDuration.
+func (t *tail) commitThrough(index event.Index, limits *Limits) {
+	t.commitIndex = index
+	t.load.observeCommit(t.getCommit().Timestamp, t.getPosition(index), limits.ResendDuration)
+	t.releaseOldBatches(limits)
+}
+
+// isRecent reports whether the committed batches after index are within Limits.ResendBytes or Limits.ResendDuration.
 func (t *tail) isRecent(index event.Index, limits *Limits) bool {
-	if t.countBytes(index, t.commitIndex) <= limits.ResendBytes {
-		return true
+	byteCount := t.countBytes(index, t.commitIndex)
+	return byteCount <= limits.ResendBytes || byteCount <= slices.Min(t.load.periodBytes[:]) && t.countBytes(index, t.getLastIndex()) <= limits.BacklogBytes/2
+}
+
+// loadMeter has the bytes that were committed in each of the last periods of log time. Their minimum ignores a burst.
+type loadMeter struct {
+	periodBytes   [loadPeriodCount]int64
+	periodStart   event.Timestamp
+	startPosition int64
+}
+
+// observeCommit takes the timestamp and the tail's position of the commit index.
+func (m *loadMeter) observeCommit(timestamp event.Timestamp, position int64, period time.Duration) {
+	if elapsed := time.Duration(timestamp - m.periodStart); elapsed > period {
+		copy(m.periodBytes[1:], m.periodBytes[:])
+		m.periodBytes[0] = int64(float64(position-m.startPosition) * period.Seconds() / elapsed.Seconds())
+		m.periodStart, m.startPosition = timestamp, position
 	}
-	age := t.getLogPosition(t.commitIndex).Timestamp.Time().Sub(t.getLogPosition(index).Timestamp.Time())
-	return age < limits.ResendDuration && t.countBytes(index, t.getLastIndex()) <= limits.BacklogBytes/2
 }

@@ -74,6 +74,8 @@ const (
 const (
 	// recentReplyAge is the silence after which a voter is not relied on for scheduling decisions.
 	recentReplyAge = 4 * HeartbeatInterval
+	// A load is sustained if it has lasted for loadPeriodCount times Limits.ResendDuration.
+	loadPeriodCount = 4
 	// A lagging voter rejoins replication within Limits.ResendBytes/rejoinDivisor of the commit index.
 	rejoinDivisor = 32
 	// maxRejoinDelay bounds the wait for that, because a slow pull may never come so close.
