@@ -68,14 +68,16 @@ Goroutine dumps showed 43 of the 64 connections in `Mutex.Lock`, the convoy of [
 
 - **Keeping frames gains less than the prototype's 3.6 to 0.9 µs.** That omitted decoding, which costs a third of compressing. It also had no duplicates in its frames:
   at 1%, four of five blocks of 150 appends lose one. Frames of 24 events still lost 21%, which cost 1.1 µs. A sender now remembers 131,072 hashes of recent IDs, and sends a repeat beside the frame.
-  That helps only if a retry takes the same relay, as the generator's do. Otherwise the second row above applies.
-- **Storing a dropped append's bytes with a skip list** was not built. Released clients would return them, and a refused append must reach no reader.
+  That helps only if a retry takes the same relay. We believed that the generator's do, and they do not: [padding](padding.md) has replaced this table.
+- **Storing a dropped append's bytes with a skip list** was not built. Released clients would return them, and a refused append must reach no reader. [Padding](padding.md) avoids both.
 - **Writing replies on the delivery's goroutine,** instead of one goroutine for each connection, changed nothing with 600 gateways. The leader used 4.1, 4.5, 4.6 against 4.4, 4.5, 4.5 cores
   at 70,000 a second, and 3.6, 3.8, 3.9 against 3.6, 3.9, 4.0 at 250,000. Gateways on the leader's host send blocks of a few appends, so it still compresses most of them, which was a quarter of its profile.
 - **GMAC instead of SipHash** for the digest and the fingerprint was expected to save 0.45 µs. Go's GCM hashes additional data one block at a time, and took 0.24 instead of 0.35 µs for each:
   6.37, 6.44, 6.59 became 6.22, 6.20, 6.44. That is not worth a hash whose output must stay secret.
 
 ## What remains
+
+[leader-cpu](leader-cpu.md) takes up the first two points.
 
 - The sequencing goroutine takes 0.9 to 1.0 µs for an append on a busy machine, mostly in cache misses, and the index's inserts take 0.5 µs on another. They cap a leader near 1,000,000 appends a second.
   One table for ordered and committed IDs would halve the sequencer's misses.

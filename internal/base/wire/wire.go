@@ -140,6 +140,10 @@ func (d *Decoder) ReadUint64() uint64 {
 
 // ReadUvarint reads a variable-width integer.
 func (d *Decoder) ReadUvarint() uint64 {
+	if remaining := d.remaining; len(remaining) > 0 && remaining[0] < 0x80 {
+		d.remaining = remaining[1:]
+		return uint64(remaining[0])
+	}
 	value, length := binary.Uvarint(d.remaining)
 	if length <= 0 {
 		d.Failf("truncated or overflowing variable-width integer")
@@ -165,7 +169,14 @@ func (d *Decoder) ReadCount() int {
 }
 
 // ReadBytes reads a length-prefixed byte string without copying it.
-func (d *Decoder) ReadBytes() []byte { return d.ReadRaw(d.ReadCount()) }
+func (d *Decoder) ReadBytes() []byte {
+	if remaining := d.remaining; len(remaining) > 0 && int(remaining[0]) < min(0x80, len(remaining)) {
+		end := 1 + int(remaining[0])
+		d.remaining = remaining[end:]
+		return remaining[1:end:end]
+	}
+	return d.ReadRaw(d.ReadCount())
+}
 
 // ReadString reads a length-prefixed string.
 func (d *Decoder) ReadString() string { return string(d.ReadBytes()) }

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/prefetch"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
 
@@ -40,7 +41,10 @@ func (s *Sequencer) orderReadyAttempts(now clock.Instant) {
 	}
 	s.forming = inflightBatch{appends: make(orderedAppends, 0, count), receipts: make(Replies, 0, count), builtAt: now}
 	s.batchAppends = make([]event.Append, 0, count)
-	for s.ready.GetFirst() != nil {
+	for i := 0; s.ready.GetFirst() != nil; i++ {
+		if i%prefetch.GroupSize == 0 {
+			s.prefetchReady()
+		}
 		// A frame that two batches shared would be compressed again.
 		next := &s.ready.GetFirst().Append
 		size := next.Size()
@@ -62,6 +66,25 @@ func (s *Sequencer) orderReadyAttempts(now clock.Instant) {
 			s.orderAttempt(current)
 		}
 		s.routeReleasedAttempts()
+	}
+}
+
+// prefetchReady loads what the ordering of the first ready attempts uses, which has left the cache if they have waited.
+// Each loop follows pointers that the previous one has loaded.
+func (s *Sequencer) prefetchReady() {
+	group := make([]*attempt, 0, prefetch.GroupSize)
+	for current := range s.ready.IterateElements {
+		if group = append(group, current); len(group) == cap(group) {
+			break
+		}
+	}
+	for _, current := range group {
+		prefetch.LoadObject(current.state)
+		prefetch.LoadObject(current.Request)
+	}
+	for _, current := range group {
+		s.ids.prefetchBuckets(current.state.hash)
+		prefetch.LoadString(current.state.requestID)
 	}
 }
 
