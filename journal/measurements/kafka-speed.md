@@ -39,3 +39,24 @@ with and without the Kafka commits, show no difference beyond their noise, which
 | An idle gateway's resident memory, MB | 19.6, 19.1, 19.7 | 20.9, 20.6, 20.8 |
 
 Most of the added memory is pages of the binary, which processes share. An idle gateway has one more goroutine, blocked in `accept`.
+
+## A floor under the gateways' heap
+
+A small Produce allocates 3.2 kB in 23 objects, a third of it the record's two copies. With so small a heap, collection took 14% of a gateway's profile in `BenchmarkKafkaFleet`.
+A member with the full memory for clients, which a gateway has from 1 GiB, now holds the replay's ballast of 32 MiB while its producers are busy. Fewer allocations were not tried.
+
+On six reserved CPUs, with `-fleet-size 120 -fleet-rate 42000` and data on tmpfs, in three alternating pairs:
+
+| | Without | With |
+|---|---|---|
+| Collections a second in five gateways | 60, 64, 62 | 4.7, 4.5, 4.3 |
+| Gateways' µs for each request | 45, 41, 43 | 33, 37, 38 |
+| p99 in ms | 37, 28, 28 | 13, 24, 29 |
+
+Six other runs with the ballast had a p99 of 19 to 54 ms, so only the first two rows show a gain.
+
+The full fleet ran on 32 cores whose hypervisor withheld much of the CPU time. Those seconds, of a run of 31 to 46 s, are in parentheses.
+The p99 was 138 (57), 7,657 (243) and 360 ms (110) without the ballast, and 4,729 (492), 968 (220) and 157 ms (155) with it. **These runs do not show the target of 50 ms, and cannot compare the two.**
+
+The same runs each tried one other load through five gateways, without TLS. HTTP held 150,000 appends a second at a p99 of 24 ms (57), and reached 235,000 of 280,000 (243) and 149,000 of 400,000 (155).
+franz-go reached 411,000 of 420,000 records a second at 2 s (220). Native producers reached 108,000 of 600,000 (492) and 429,000 of 900,000 (110). These are lower bounds of the highest rates.

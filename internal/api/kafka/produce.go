@@ -10,8 +10,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/memory/ballast"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
+
+// produceGarbageBytes is what a Produce allocates besides its batches and their appends. See BenchmarkSmallProduce.
+const produceGarbageBytes = 2 << 10
 
 // errEmptyProduce closes the connection, because the response would have no field for an error. kafkajs sends
 // such a request when it has two node IDs for one address, and takes any response for the success of its records.
@@ -113,6 +118,10 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 		}
 	}
 	body.batches = nil
+	if c.Backend.Resources.ClientMemory.Limit >= budget.DefaultClientBytes {
+		// The ballast counts toward the heap's limit, so a small member would collect more often with it.
+		ballast.ObserveBytes(2*received.reservedBytes + produceGarbageBytes)
+	}
 	c.locateBatches(ctx, received, batches)
 	for i, pending := range batches {
 		if err := c.prepareBatch(ctx, produce, batches[i:]); err != nil {

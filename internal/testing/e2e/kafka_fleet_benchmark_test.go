@@ -52,6 +52,7 @@ func readFleetCounters(b *testing.B, members localcluster.Members) map[string]fl
 		"producer-cores":   time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
 		"gateway-cores":    sumMetric(b, gateways, "process_cpu_seconds_total"),
 		"voter-cores":      sumMetric(b, members.FilterByRole(service.RoleVoter), "process_cpu_seconds_total"),
+		"gateway-GCs/s":    sumMetric(b, gateways, "go_gc_duration_seconds_count"),
 		"requests/s":       sumMetric(b, gateways, `quorlog_kafka_requests_total\{api="Produce"`),
 		"pending-requests": sumMetric(b, gateways, "quorlog_kafka_produce_duration_seconds_sum"),
 	}

@@ -1,5 +1,5 @@
 // Package ballast keeps garbage collections rare: permanently with PrepareHeap, or while a process
-// with a small heap receives a replay.
+// with a small heap receives a replay or many Kafka batches.
 //
 // Go collects a small heap after every 4 MiB, which is hundreds of times a second during a replay.
 // It then returns the freed pages to the kernel, so that every buffer is faulted in again.
@@ -20,7 +20,7 @@ var (
 	periodNumber atomic.Int64
 )
 
-// ObserveBytes records byteCount of newly allocated cold batches. It is safe for concurrent use.
+// ObserveBytes records byteCount of newly allocated batches. It is safe for concurrent use.
 func ObserveBytes(byteCount int) {
 	if number := time.Now().UnixNano() / int64(period); !isHeld.Load() && periodNumber.Swap(number) != number {
 		periodBytes.Store(0)
