@@ -60,3 +60,11 @@ The p99 was 138 (57), 7,657 (243) and 360 ms (110) without the ballast, and 4,72
 
 The same runs each tried one other load through five gateways, without TLS. HTTP held 150,000 appends a second at a p99 of 24 ms (57), and reached 235,000 of 280,000 (243) and 149,000 of 400,000 (155).
 franz-go reached 411,000 of 420,000 records a second at 2 s (220). Native producers reached 108,000 of 600,000 (492) and 429,000 of 900,000 (110). These are lower bounds of the highest rates.
+
+On the six reserved CPUs, which also ran the clients, single runs gave these figures. HTTP is the slowest, at under half of the native rate, and was not profiled.
+
+| Producers | A rate that was held, and its p99 | At a higher offered rate |
+|---|---|---|
+| 2,000 over HTTP | 60,000 a second, 65 ms | 85,000 of 100,000, 593 ms |
+| 2,000 native | 100,000, 63 ms | 186,000 of 200,000, 619 ms |
+| 120 of franz-go | 100,000, 69 ms | 200,000 of 200,000, 98 ms |
