@@ -55,10 +55,10 @@ func (c testCluster) requireSingleRefunds(command []string) {
 	appendEvents("payments", 0, paymentCount, func(key []byte) client.Event {
 		return client.Event{Topic: versionedTopic, Key: key, Version: 1, Data: []byte("paid")}
 	})
-	var paused *testProcess
+	var paused, worker *testProcess
 	for round := range roundCount {
 		appendEvents(fmt.Sprint("claims-", round), round*claimsPerRound, (round+1)*claimsPerRound, func(key []byte) client.Event { return client.Event{Topic: "claims", Key: key} })
-		worker := startProcess(t, command)
+		worker = startProcess(t, command)
 		worker.waitForOutput("the claim for")
 		if round < roundCount-2 {
 			worker.sendSignal(syscall.SIGKILL)
@@ -69,17 +69,25 @@ func (c testCluster) requireSingleRefunds(command []string) {
 	}
 	paused.sendSignal(syscall.SIGCONT)
 	paused.waitForExit(0, "a newer instance has taken over")
-	counts := map[string]int{}
-	waitUntil(t, func() error {
-		clear(counts)
-		for _, record := range readLog(t, c.GetMember("gateway-1")) {
-			counts[string(record.Data)]++
-		}
-		if decidedCount := counts["accepted"] + counts["rejected"]; decidedCount < roundCount*claimsPerRound {
-			return fmt.Errorf("%d claims are decided", decidedCount)
-		}
-		return nil
-	})
+	counts, nextOffset := map[string]int{}, client.Offset(0)
+	// Each claim takes a commit, so each gets its own timeout.
+	for expected := 1; expected <= roundCount*claimsPerRound; expected = counts["accepted"] + counts["rejected"] + 1 {
+		waitUntil(t, func() error {
+			page, err := connected.Read(t.Context(), client.ReadRequest{From: nextOffset})
+			requireNoError(t, err)
+			for _, record := range page.Records {
+				counts[string(record.Data)]++
+			}
+			if nextOffset = page.NextOffset; counts["accepted"]+counts["rejected"] < expected {
+				return fmt.Errorf("%d claims are decided, and the worker printed:\n%s", expected-1, worker.readOutput())
+			}
+			return nil
+		})
+	}
+	clear(counts)
+	for _, record := range readLog(t, c.GetMember("gateway-1")) {
+		counts[string(record.Data)]++
+	}
 	if counts["refunded"] != paymentCount || counts["accepted"] != paymentCount || counts["rejected"] != roundCount*claimsPerRound-paymentCount {
 		t.Fatalf("the log has %d refunds, %d accepted and %d rejected claims for %d payments", counts["refunded"], counts["accepted"], counts["rejected"], paymentCount)
 	}

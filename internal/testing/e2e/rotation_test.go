@@ -28,7 +28,9 @@ func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
 	replaceToken()
 	startLoad := func(protocol loadgen.Protocol) *loadgen.Generator {
 		generator, err := loadgen.Start(t.Context(), loadgen.Config{
-			Servers: cluster.ListMembers().ListAddresses(), Credentials: source, Rate: 200, Protocol: protocol, Timeout: waitTimeout, IsMixed: protocol == loadgen.ProtocolNative,
+			// An HTTP connection has one append in flight, so the default of 16 would fall behind for ever at a latency of 80 ms.
+			Producers: map[loadgen.Protocol]int{loadgen.ProtocolHTTP: 128}[protocol],
+			Servers:   cluster.ListMembers().ListAddresses(), Credentials: source, Rate: 200, Protocol: protocol, Timeout: waitTimeout, IsMixed: protocol == loadgen.ProtocolNative,
 		})
 		requireNoError(t, err)
 		return generator
