@@ -15,3 +15,16 @@ It also loads the indexes of the next objects, which otherwise cost a round trip
 These reads have their own slots and timeout, so a replay makes no other read fail, and a chunk that fails is read again directly.
 
 **Result.** `BenchmarkArchiveReplay` in `internal/testing/e2e` replays 400,000 events through each interface from a bucket in memory whose reads take 50 ms.
+These are thousands of events a second, in three runs that alternated with v0.3.0 on a quiet 32-core machine. `-replay-executable` selects its members and CLI, and it replayed 100,000 events.
+
+| Interface | v0.3.0 | `58f814fb` |
+|---|---|---|
+| Go pages | 43, 38, 43 | 716, 625, 636 |
+| Go tail | 106, 105, 95 | 467, 484, 541 |
+| CLI | 128, 130, 138 | 753, 469, 458 |
+| HTTP pages | 40, 40, 40 | 575, 221, 519 |
+| HTTP tail | 191, 205, 206 | 655, 588, 614 |
+| Kafka | 40, 38, 38 | **145**, 723, **145** |
+
+**Ended replays kept their windows.** The two slow Kafka runs took the same 55 round trips. The benchmark's earlier replays had ended, but each kept up to 16 MiB for 3 s, and two on one voter left a single chunk.
+A replay below its share now takes the last chunks of the largest one. In `TestAbandonedReplaysDoNotDelayTheNextOne` the third replay waits for 5 reads instead of 35.
