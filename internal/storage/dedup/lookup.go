@@ -96,6 +96,22 @@ func (x *Index) startSearch(requestID string, readBatch BatchReader) search {
 	return s
 }
 
+// StartReads begins the disk reads of a later Lookup of requestID. One goroutine so has the reads of many lookups in flight.
+func (x *Index) StartReads(requestID string) {
+	s := x.startSearch(requestID, nil)
+	if len(s.tableOffsets) > 0 {
+		return
+	}
+	for _, current := range s.candidateRuns {
+		current.startRead(&x.lookupFiles, s.hashes.local)
+	}
+	for _, candidate := range s.archivedCandidates {
+		if isUsable(candidate.storedSummary) {
+			candidate.storedSummary.startRead(&x.lookupFiles, s.hashes.archived)
+		}
+	}
+}
+
 // Lookup finds requestID, reading runs, summaries and the log as needed. Its errors are ErrArchiveRequired, readBatch's, or transient.
 // On finding damage it returns the zero Result, and IsMaintenanceDue becomes true.
 func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) {

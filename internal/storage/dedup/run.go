@@ -162,6 +162,21 @@ func (r *run) scanPages(buffer pageBuffer, firstPage int) error {
 
 var pagePool = sync.Pool{New: func() any { return new(page) }}
 
+// startRead begins to read the first page that a search for hash needs. That search reports any error.
+func (r *run) startRead(files *filePool, hash uint64) {
+	file, err := files.takeFile(r)
+	if err != nil {
+		return
+	}
+	defer files.putFile(file)
+	hash, _ = r.shard.localizeHash(hash)
+	pageNumber := r.getHomePage(hash)
+	if r.isSummary {
+		pageNumber, _ = r.locateFingerprint(hash)
+	}
+	_ = file.StartRead(int64(pageNumber)*pageBytes, pageBytes)
+}
+
 // findOffsets returns the offset of every entry with hash.
 func (r *run) findOffsets(files *filePool, hash uint64) (offsets []event.Offset, err error) {
 	file, err := files.takeFile(r)

@@ -139,6 +139,8 @@ func (f *memoryFile) DropCache(offset, length int64) error {
 	})
 }
 
+func (f *memoryFile) StartRead(int64, int64) error { return nil }
+
 func (f *memoryFile) DisableReadahead() error { return nil }
 
 // EnableDirectIO enforces alignment. A direct write stays unsynced, as in a disk's volatile cache.

@@ -169,6 +169,10 @@ func (f osFile) DropCache(offset, length int64) error {
 	return f.adviseKernel(offset, length, unix.FADV_DONTNEED)
 }
 
+func (f osFile) StartRead(offset, length int64) error {
+	return f.adviseKernel(offset, length, unix.FADV_WILLNEED)
+}
+
 func (f osFile) DisableReadahead() error { return f.adviseKernel(0, 0, unix.FADV_RANDOM) }
 
 // EnableDirectIO leaves the file buffered where O_DIRECT is unsupported, as on tmpfs before Linux 6.6.

@@ -52,6 +52,8 @@ type File interface {
 	// DropCache evicts a range's clean pages from the page cache. A length of 0 extends the
 	// range to the end of the file.
 	DropCache(offset, length int64) error
+	// StartRead begins to read the range into the page cache, and does not wait for the disk.
+	StartRead(offset, length int64) error
 	// DisableReadahead limits reads through this File to the requested pages.
 	DisableReadahead() error
 	// EnableDirectIO makes reads and writes through this File bypass the page cache. Their

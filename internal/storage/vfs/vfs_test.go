@@ -47,7 +47,7 @@ func TestOSAndMemoryAgree(t *testing.T) {
 			file, err := fileSystem.Create(root + "/old")
 			RequireNoError(t, err)
 			RequireNoError(t, errors.Join(vfs.WriteAndSync(file, []byte("abcd"), 1), file.Truncate(3), file.Allocate(5), file.Allocate(2),
-				file.StartWriteback(0, 5), file.DisableReadahead(), vfs.SyncAndDropCache(file), vfs.RenameDurably(fileSystem, root+"/old", root+"/new")))
+				file.StartWriteback(0, 5), file.StartRead(0, 5), file.DisableReadahead(), vfs.SyncAndDropCache(file), vfs.RenameDurably(fileSystem, root+"/old", root+"/new")))
 			requireContents(t, fileSystem, root+"/new", "\x00ab\x00\x00")
 			if names, err := fileSystem.List(root); err != nil || !slices.Equal(names, []string{"child", "new"}) {
 				t.Fatalf("List = %v, %v", names, err)

@@ -32,8 +32,10 @@ type lookupJob struct {
 type lookupPool struct {
 	indexer *indexer
 	jobs    chan lookupJob
-	resends *resendQueue
-	results *resultQueue
+	// takeSlot admits one worker to jobs. Each job would otherwise wake a worker of its own.
+	takeSlot chan struct{}
+	resends  *resendQueue
+	results  *resultQueue
 	// The queues are separate, so that an outage of the archive delays no local read, and pacing
 	// delays no read from memory, which answers the resends after a failover.
 	recentJobs, localJobs, archiveJobs batchQueue
@@ -42,7 +44,7 @@ type lookupPool struct {
 
 func newLookupPool(indexer *indexer) *lookupPool {
 	return &lookupPool{
-		indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), resends: newResendQueue(), results: newResultQueue(),
+		indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), takeSlot: make(chan struct{}, 1), resends: newResendQueue(), results: newResultQueue(),
 		recentJobs: batchQueue{wakeup: notify.NewSignal()}, localJobs: batchQueue{wakeup: notify.NewSignal()}, archiveJobs: batchQueue{wakeup: notify.NewSignal()},
 		archivedSearches: make(chan lookupJob, maxQueuedArchivedSearches),
 	}
@@ -100,16 +102,34 @@ func (p *lookupPool) serveResults(ctx context.Context) {
 	}
 }
 
+// serveJobs starts the reads of a group of jobs together, and then waits for the disk about once.
 func (p *lookupPool) serveJobs(ctx context.Context) {
-	for {
-		select {
-		case job := <-p.jobs:
+	for jobs := p.takeJobs(ctx, nil); len(jobs) > 0; jobs = p.takeJobs(ctx, jobs[:0]) {
+		for _, job := range jobs[1:] {
+			p.indexer.index.StartReads(job.requestID)
+		}
+		for _, job := range jobs {
 			// The job's chain may have been recognized since addJob.
 			if !p.resends.deferJob(job) {
 				p.runJob(job)
 			}
-		case <-ctx.Done():
-			return
 		}
+		clear(jobs)
 	}
+}
+
+// takeJobs waits for a job, and appends it and those behind it to jobs. It appends none once ctx has ended.
+func (p *lookupPool) takeJobs(ctx context.Context, jobs []lookupJob) []lookupJob {
+	p.takeSlot <- struct{}{}
+	defer func() { <-p.takeSlot }()
+	select {
+	case job := <-p.jobs:
+		jobs = append(jobs, job)
+	case <-ctx.Done():
+		return jobs
+	}
+	for len(p.jobs) > 0 && len(jobs) < lookupGroupSize && !p.indexer.index.IsLoadingFilters() {
+		jobs = append(jobs, <-p.jobs)
+	}
+	return jobs
 }

@@ -17,6 +17,8 @@ const (
 const (
 	// lookupWorkerCount sustains 70,000 lookups/s at a read latency of up to 3.6 ms.
 	lookupWorkerCount = 256
+	// lookupGroupSize bounds the lookups of one worker, whose reads take about 0.3 ms to start.
+	lookupGroupSize = 32
 	// startupWorkerCount of them run while the index loads its filters. Until then a lookup reads
 	// every run, and all workers together would leave that load too little of the disk to finish.
 	startupWorkerCount = 4
