@@ -49,7 +49,7 @@ The read-ahead also checked its memory before it released its lock, so two repla
   last object, and so ends when the clone uploads again. If the original has uploaded nothing since it was cloned, no evidence exists, and the clone still deletes.
 - **The check lists the cluster's objects twice,** with one bit for each. A `Listing` of seven years would take about a gigabyte. It runs only before a pass that would delete, and hourly while it fails.
 - **Restoring a trimmed log to any offset** would need old checkpoints of the state, and a trim that the restore adds by itself, because such a state lacks the later trims. I documented the limit instead.
-- **A summary's match for `after`** stays. It counts only beside the sender's statement that the predecessor was acknowledged, and under P1 that statement alone is proof.
+- **A summary's match for `after`** stayed, and was [later removed](../decisions/acknowledged-predecessors.md). It counts only beside the sender's statement that the predecessor was acknowledged, and under P1 that statement alone is proof.
   A restored cluster has another ID, which the client refuses. A wrong answer needs all voters back on old images, and a false match of one in ten million.
 
 ## Not reached

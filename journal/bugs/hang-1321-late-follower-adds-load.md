@@ -25,7 +25,7 @@
 
 With twenty followers on one CPU at 50,000 a second, in one run each with temporary counters, both together cut the bytes that arrived twice from 18% to 3%, and the lag from 3.5 to 1.8 s.
 
-| Three alternating runs of the command above | v0.3.0 | `58f814fb` |
+| Three alternating runs of the command above | v0.3.0 | This version |
 |---|---|---|
 | Follower lag at p99, s | 13.0, 1.0, 4.7 | 5.1, 1.1, 3.2 |
 | ns for each event and follower | 757, 684, 655 | 655, 662, 672 |

@@ -17,7 +17,7 @@ These reads have their own slots and timeout, so a replay makes no other read fa
 **Result.** `BenchmarkArchiveReplay` in `internal/testing/e2e` replays 400,000 events through each interface from a bucket in memory whose reads take 50 ms.
 These are thousands of events a second, in three runs that alternated with v0.3.0 on a quiet 32-core machine. `-replay-executable` selects its members and CLI, and it replayed 100,000 events.
 
-| Interface | v0.3.0 | `58f814fb` |
+| Interface | v0.3.0 | With the read-ahead |
 |---|---|---|
 | Go pages | 43, 38, 43 | 716, 625, 636 |
 | Go tail | 106, 105, 95 | 467, 484, 541 |
@@ -28,3 +28,8 @@ These are thousands of events a second, in three runs that alternated with v0.3.
 
 **Ended replays kept their windows.** The two slow Kafka runs took the same 55 round trips. The benchmark's earlier replays had ended, but each kept up to 16 MiB for 3 s, and two on one voter left a single chunk.
 A replay below its share now takes the last chunks of the largest one. In `TestAbandonedReplaysDoNotDelayTheNextOne` the third replay waits for 5 reads instead of 35.
+With that change, three more runs on a quiet machine had these rates, so every interface exceeds the target of 200,000:
+
+| Go pages | Go tail | CLI | HTTP pages | HTTP tail | Kafka |
+|---|---|---|---|---|---|
+| 677, 620, 689 | 601, 435, 591 | 557, 711, 481 | 512, 544, 526 | 630, 635, 669 | 744, 726, 747 |

@@ -47,6 +47,33 @@ Its disk held 2.83 billion IDs and not 4. The summaries were evicted before each
 The target was 1.25 times. Every log was verified. An append costs 0.41 cold reads, or 28,000 a second, on the virtual disk that all five voters sync to. We infer that this disk is the limit, and did not profile it.
 No Bloom filter does much better with under 3 bits an ID. The remedies are 12 bits of `--index-memory` for each ID, or IDs that grow with time. We measured neither at this size.
 
+### The profile, and a second design
+
+With `ARCHIVE_PARENT=/dev/shm`, the same machine holds 4 billion IDs. The runs below took 10 s without TLS, and alternated on a quiet host, where the CPUs waited 1 to 9 s in each. All were verified, and no append failed.
+
+| Lookups | Stored a second | p50, ms | p99, ms | The disk's reads a second; their mean, ms |
+|---|---|---|---|---|
+| None: an empty log | 70,000 | 4.8, 4.2, 4.2 | 11.8, 12.4, 10.3 | |
+| One blocking read on each of 256 workers | 57,000, 61,000, 65,000 | 944, 926, 454 | 4,373, 3,105, 1,703 | 35,000 to 39,000; 0.2 to 0.6 |
+| **A worker starts the reads of up to 32 lookups, and then reads them** | 70,000 | 11.9, 8.1, 8.4 | 54, 23, 29 | 43,000; 0.3 to 0.5 |
+
+**Wrong guess: that the disk was the limit.** It answered in 0.3 ms, while the five voters used only 4 of their 8 CPUs. A read holds one of the runtime's threads until that is handed over, and 36,000 reads of 0.3 ms
+are 11 threads, so we infer that commits waited for a thread. The second design starts each read with `POSIX_FADV_WILLNEED`, and the voters then used 6.3 CPUs. An earlier prototype with `io_submit` had gained nothing, at a tenth of the reads.
+
+**The p99 is still 2.5 times that of an empty log, and the target was 1.25.** An append costs at most 0.62 reads, which meets the target of one. Lookups take 1.1 of the leader's cores, 0.7 of it to start the reads,
+at 16 µs each on this virtual disk. With 2 bits of memory for each ID, no filter passes less than a quarter of the new IDs. Not built: one system call for each group, which would notify the device once,
+and lookups on the other voters, whose filters together would have 10 bits an ID at the price of a round trip.
+
+Ten years are 900 billion IDs. This is an **extrapolation** from two measured sizes, with 1 GiB of index memory:
+
+| | 400 million | 4 billion | 900 billion, extrapolated |
+|---|---|---|---|
+| A voter's disk, at the 3.856 bytes an ID that the first size measured | 1.5 GB | 15 GB | 3.5 TB |
+| Reads for a new random ID | 0.0034 | At most 0.62 | 1.9, by the merge policy |
+| `restore` | 5.3 to 6.3 s for 300 million | 68 s, in one run | 4 to 5 hours |
+
+At ten years, peak load with random IDs so needs 130,000 reads a second and about three cores for them. Ordered IDs need none.
+
 ## Restore, fork and replacement
 
 Archives from `go run ./internal/testing/history`, in a local directory, with three voters on six cores. Seconds, three runs each.
