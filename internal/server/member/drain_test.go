@@ -17,7 +17,8 @@ import (
 func TestDrainWaitsForAQuorumOnlyDuringTheGracePeriod(t *testing.T) {
 	for cause, expected := range map[error]time.Duration{service.ErrRestarting: 100 * time.Millisecond, context.Canceled: 1500 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			host, startTime := &Host{Identity: &transport.Identity{}, Uplink: uplink.NewClient(uplink.ClientConfig{})}, time.Now()
+			identity := new(transport.Identity)
+			host, startTime := &Host{Identity: identity, Uplink: uplink.NewClient(uplink.ClientConfig{Dialer: transport.Dialer{Identity: identity}})}, time.Now()
 			var appendError error
 			host.Uplink.Append(event.Append{}, startTime.Add(time.Minute), func(_ event.Receipt, err error) { appendError = err })
 			serving, stopServing := context.WithCancelCause(t.Context())
