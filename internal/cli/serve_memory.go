@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/memory/ballast"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/server/member"
 	"github.com/quorlog/quorlog/internal/server/sizing"
 )
@@ -26,6 +27,9 @@ func (o *serveOptions) planMemory() (plan sizing.Plan, err error) {
 // applyMemoryPlan sets the limits that belong to the process. The caller keeps heapBallast reachable.
 func (o *serveOptions) applyMemoryPlan(config member.Config) (heapBallast []byte) {
 	plan := config.Memory
+	if config.Role == service.RoleGateway {
+		ballast.CollapseHeap()
+	}
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
