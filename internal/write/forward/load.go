@@ -32,9 +32,6 @@ func (f *Forwarder[Token]) IsLeaderBusy(now clock.Instant) bool { return now < f
 // GetStepInterval returns the least time between two calls of FormBlocks. It is 0 unless several appends would share
 // a block, so a quiet member pays nothing. Nor is it longer than a full block needs.
 func (f *Forwarder[Token]) GetStepInterval() time.Duration {
-	if FixedStepInterval > 0 {
-		return FixedStepInterval
-	}
 	gap := f.arrivals.meanGap
 	interval := min(f.smoothedLatency/stepsPerLatency, fullStepCount*gap)
 	if f.arrivals.isRelaying {
@@ -44,15 +41,6 @@ func (f *Forwarder[Token]) GetStepInterval() time.Duration {
 		return 0
 	}
 	return interval
-}
-
-// FixedStepInterval, unless 0, replaces the interval at any load. It evens out the latency of gateways that saturate
-// their CPUs, and is off because it adds itself to every append. See journal/decisions/gateway-rounds.md.
-const FixedStepInterval time.Duration = 0
-
-// NeedsFixedStep reports whether a step without a block is followed by another.
-func (f *Forwarder[Token]) NeedsFixedStep() bool {
-	return FixedStepInterval > 0 && f.pending.all.Len() > 0
 }
 
 // arrivalMeter measures the time between a member's appends, with those of its peers.

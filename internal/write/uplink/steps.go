@@ -78,9 +78,7 @@ func (d *dispatcher) runSteps(ctx context.Context, pacer *rawtimer.Pacer) {
 func (d *dispatcher) runStep() (interval time.Duration, hasRun bool) {
 	d.mutex.Lock()
 	hasRun = !d.steps.isSending && d.forwarder.CanFormBlock()
-	formsBlocks := hasRun
-	hasRun = hasRun || d.maySuspendProcess && d.forwarder.NeedsFixedStep()
 	d.steps.isScheduled, interval = hasRun, d.forwarder.GetStepInterval()
-	d.unlockAndPerform(clock.Now(), formsBlocks)
+	d.unlockAndPerform(clock.Now(), hasRun)
 	return interval, hasRun
 }
