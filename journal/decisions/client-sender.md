@@ -54,3 +54,11 @@ With a server in the same process that answers at once, alternating on four CPUs
 
 One `Producer` so reaches about 225,000 appends a second instead of 290,000, because it now encodes under the mutex that replies need. Encoding on the caller's goroutine was slower still, at 5.2 to 6.0 µs.
 The sender also has about 1,000 lines instead of 880: the window and the inbox took more than the two compensations had.
+
+### A mutex for each Producer
+
+A block profile showed `Producer.Append` waiting for the sender's mutex for half of its time. It now adds to a list under the producer's own mutex, and the sender takes that list through its inbox.
+`BenchmarkProducer`, alternating on four CPUs, took 5.4, 2.5 and 2.5 µs with v0.3.0; 4.4, 3.1 and 3.8 before; and 3.3, 2.4 and 2.8 after.
+
+With 3,000 clients at 20,000 appends a second, the generator used 1.2 cores with the client of v0.3.0, and 1.3 with this one (one run each).
+Socket calls are 24% of that, TLS 7% and the scheduler 20%. Half the time would therefore need a client and a generator that cost nothing themselves.

@@ -60,6 +60,8 @@ HTTP appends are exempt. With the rule, `http_retries_sustain_overload` collapse
 
 ## Steps
 
+The first version of this sleep skipped polls; [gateway-rounds](gateway-rounds.md) corrects it.
+
 A message that wakes a thread costs five times as much as one that does not. The prototype therefore served all sockets from its own epoll loop on a timer.
 That would have needed a second version of each protocol's server. On one thread, a sleep that the runtime does not know of has the same effect: no goroutine runs meanwhile, and the next poll finds all sockets.
 
