@@ -12,6 +12,9 @@ up to 3 s late (hang-1286). The leader accepted a summary's match beside the sen
 
 The member now omits `after` when the chain's position states that the previous append has committed. The leader looks nothing up, and both special cases are gone.
 
+Our first version also dropped `after` from an idempotent Kafka batch. The leader takes a batch without one for a batch whose sequences may be reused, so [wrong-61](../bugs/wrong-61-wrong-62-leader-refuses-overlaps.md) returned,
+and its case stored a record twice in 10 of 10 runs. The earlier rule had the same fault on a trimmed log. Such a batch now names its producer's epoch, which needs no lookup.
+
 **Cost.** `after` no longer notices that at least three voters went back to old disks under a producer whose connection to its gateway lasted. P1 does not cover that.
 A Go client still compares its last append with the log on each new connection, and a restored or forked cluster has another ID.
 That comparison is the one remaining use of a summary's match: during an outage it only fails to refute the client's own receipt, and orders no append.

@@ -267,8 +267,10 @@ func TestProducerContinuesAfterATrimOfItsLastBatch(t *testing.T) {
 	}
 	for sequence := range int32(2) {
 		conn.sendBatch(testBatch{epoch: 1, sequence: sequence}, "a").expectOffset(int64(sequence))
-		if after := <-afterIDs; after != "" {
-			t.Fatalf("batch %d depends on %q, which a trim may have removed", sequence, after)
+		// The leader checks no sequences of a later batch without an After.
+		after := <-afterIDs
+		if _, isEpoch := event.ParseKafkaEpoch(after); sequence == 0 && after != "" || sequence > 0 && !isEpoch {
+			t.Fatalf("batch %d has the After %q, expected no ID that a trim may have removed, and the epoch from batch 1 on", sequence, after)
 		}
 	}
 }
