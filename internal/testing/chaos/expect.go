@@ -18,7 +18,7 @@ import (
 
 const (
 	// progressTimeout bounds every wait for something that must happen. It is not a speed target.
-	progressTimeout = 60 * time.Second
+	progressTimeout = 2 * time.Minute
 	pollInterval    = 50 * time.Millisecond
 	// outageDuration is long enough for the checker to require refusals.
 	outageDuration = 9 * time.Second

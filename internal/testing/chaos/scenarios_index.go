@@ -52,7 +52,10 @@ func (s Scenario) AddFillerLog() Scenario {
 		return s
 	}
 	s.hasPrebuiltLog, s.hasLargeIndex = true, true
-	s.memberFlags = map[service.Role][]string{service.RoleFollower: s.memberFlags[service.RoleFollower]}
+	// The flags of a scenario that is not written for a filler log may limit the index.
+	if s.indexedIDCount == 0 {
+		s.memberFlags = map[service.Role][]string{service.RoleFollower: s.memberFlags[service.RoleFollower]}
+	}
 	s.Targets = append(slices.Clip(s.Targets), targetAtMost(figureVoterMemory, 4000))
 	s.setupSteps = append([]step{evictIndexPages}, s.setupSteps...)
 	s.finalSteps = []step{expectOldDuplicates, measurePeakMemory}
