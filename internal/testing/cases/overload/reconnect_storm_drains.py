@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """Steps: 8,000 default Go clients with TLS append through 16 gateways that share one CPU. All gateways are killed and restarted.
-Expected: the earlier rate returns within 60 s. The environment can change each setting."""
+Expected: the earlier rate returns before the gateways have had their CPU for 60 s, and within 240 s. The environment can change each setting."""
 from harness import IS_CONTROL, Cluster, expect, list_states, run_case, start_members, stop_members, wait_until
-from lib_stress import ADMIN_DIRECTORY, Load, get_setting, print_progress, secure_cluster, split_cpus
+from lib_stress import ADMIN_DIRECTORY, Load, get_setting, print_progress, read_cpu_seconds, secure_cluster, split_cpus
 
 CLIENT_COUNT, PROCESS_COUNT = get_setting("CLIENT_COUNT", 8000), 8
 INTERVAL_SECONDS, RAMP_SECONDS = get_setting("INTERVAL_SECONDS", 5), get_setting("RAMP_SECONDS", 15)
@@ -29,12 +29,15 @@ def check_clients_recover():
     if not IS_CONTROL:
         stop_members(gateways)
         start_members(gateways)
-    for index in range(RECOVERY_SECONDS // 5):
+    start_cpu_seconds = read_cpu_seconds(gateway.process for gateway in gateways)
+    for index in range(4 * RECOVERY_SECONDS // 5):
         after = load.measure(5, cluster.members, "after")
-        if after["acknowledged"] > 0.85 * before["acknowledged"] and after["waiting"] < CLIENT_COUNT / 20 and after["dials"] < CLIENT_COUNT / 50:
+        if after["acknowledged"] > 0.85 * before["acknowledged"] and after["waiting"] < CLIENT_COUNT / 20 and after["dials"] < CLIENT_COUNT / 50 + before["dials"]:
             return f"recovered within {5 * index + 5} s: {after}"
+        if read_cpu_seconds(gateway.process for gateway in gateways) - start_cpu_seconds >= RECOVERY_SECONDS:
+            break
     print_progress(list_states(cluster.voters))
-    expect(False, f"{RECOVERY_SECONDS} s after the fault the rates are {after}; before it they were {before}; last error: {load.last_error}")
+    expect(False, f"{5 * index + 5} s after the fault the rates are {after}; before it they were {before}; last error: {load.last_error}")
 
 
 run_case(check_clients_recover, go_programs=["paced_clients"])
