@@ -90,6 +90,10 @@ func (c *Client) runAttempts(ctx context.Context, budget *retryBudget, attempt f
 		if err == nil {
 			return nil
 		}
+		if lastError != nil && errors.Is(err, ErrUnreachable) && !time.Now().Before(deadline) {
+			// The deadline has ended the dial, which says less about the servers than the previous attempt did.
+			return addStopReason(lastError, context.DeadlineExceeded)
+		}
 		if isRetryable(err) {
 			lastError = err
 		}

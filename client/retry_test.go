@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,6 +21,24 @@ func TestRetryWaitsForTheStatedDelayAsFarAsTheDeadlineAllows(t *testing.T) {
 			if delay := time.Until(retryTime); err != nil || delay < expected[0] || delay > expected[1] {
 				t.Errorf("with a timeout of %s, the delay is %s and the error %v, expected a delay in %s", timeout, delay, err, expected)
 			}
+		}
+	})
+}
+
+func TestDialThatTheDeadlineEndsKeepsTheEarlierCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		attemptCount := 0
+		err := (&Client{ctx: t.Context()}).runAttempts(ctx, nil, func() error {
+			if attemptCount++; attemptCount == 1 {
+				return problem.Lagging
+			}
+			<-ctx.Done()
+			return ErrUnreachable
+		})
+		if !errors.Is(err, ErrLagging) || !errors.Is(err, context.DeadlineExceeded) || attemptCount != 2 {
+			t.Errorf("the error is %v after %d attempts, expected lagging and the deadline after 2", err, attemptCount)
 		}
 	})
 }
