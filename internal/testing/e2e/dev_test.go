@@ -132,8 +132,8 @@ func TestSecondDevFailsWithoutDisturbingTheFirst(t *testing.T) {
 	_, err := localcluster.ReadManifest(first.getManifestPath())
 	requireNoError(t, err)
 	requireStatusCode(t, postEvent(t, members[0], "undisturbed"), http.StatusCreated)
-	if view, err := members[0].FetchMembers(t.Context()); err != nil || len(view) != 1 {
-		t.Errorf("members = %+v, %v; expected only voter-1", view, err)
+	if view := waitForValue(t, members[0].FetchMembers); len(view) != 1 {
+		t.Errorf("members = %+v, expected only voter-1", view)
 	}
 }
 

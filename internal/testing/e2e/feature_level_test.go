@@ -13,9 +13,8 @@ func hasMaxFeatureLevel(s service.Status) bool { return s.FeatureLevel == wire.M
 // requireMaxFeatureLevel does not wait: a member that is ready must already know the level.
 func (c testCluster) requireMaxFeatureLevel(name string) {
 	c.t.Helper()
-	status, err := c.GetMember(name).FetchStatus(c.t.Context())
-	if err != nil || !hasMaxFeatureLevel(status) {
-		c.t.Fatalf("%s has feature level %d (error: %v), expected %d", name, status.FeatureLevel, err, wire.MaxFeatureLevel)
+	if status := waitForValue(c.t, c.GetMember(name).FetchStatus); !hasMaxFeatureLevel(status) {
+		c.t.Fatalf("%s has feature level %d, expected %d", name, status.FeatureLevel, wire.MaxFeatureLevel)
 	}
 }
 

@@ -96,9 +96,7 @@ func TestMemberIgnoresAMajorityOfSeedsInAForkWithAHigherTerm(t *testing.T) {
 	pair.requireOwnHistory("gateway-1", "follower-1")
 	for _, cluster := range []testCluster{pair.own, pair.other} {
 		cluster.waitUntilReady()
-		members, err := cluster.GetMember("voter-1").FetchMembers(t.Context())
-		requireNoError(t, err)
-		for _, listed := range members {
+		for _, listed := range waitForValue(t, cluster.GetMember("voter-1").FetchMembers) {
 			if expected := cluster.GetMember(listed.Name).Address; listed.Address != expected {
 				t.Errorf("%s is listed at %s, expected %s", listed.Name, listed.Address, expected)
 			}

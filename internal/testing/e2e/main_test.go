@@ -43,6 +43,16 @@ func newWaitContext(t testing.TB) context.Context {
 	return ctx
 }
 
+// waitForValue repeats fetch until it succeeds. A request of a localcluster.Member ends after 2 s, which a pause can outlast.
+func waitForValue[Value any](t testing.TB, fetch func(context.Context) (Value, error)) (value Value) {
+	t.Helper()
+	waitUntil(t, func() (err error) {
+		value, err = fetch(t.Context())
+		return err
+	})
+	return value
+}
+
 // waitUntil polls check until it returns nil.
 func waitUntil(t testing.TB, check func() error) {
 	t.Helper()

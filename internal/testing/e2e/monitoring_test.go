@@ -15,9 +15,8 @@ func TestMetricsFollowAppendsAndTheLossOfQuorum(t *testing.T) {
 	gateway := cluster.GetMember("gateway-1")
 	// The first assignments are commits too.
 	cluster.waitForStatus(hasAllAssignments, leader)
-	metrics, err := cluster.GetMember(leader).SendRequest(t.Context(), http.MethodGet, "/metrics", nil)
-	requireNoError(t, err)
-	earlierCommitCount, err := strconv.Atoi(string(regexp.MustCompile(`\nquorlog_commit_duration_seconds_count (\d+)`).FindSubmatch(metrics)[1]))
+	metrics := fetchText(t, cluster.GetMember(leader).HTTPURL+"/metrics")
+	earlierCommitCount, err := strconv.Atoi(regexp.MustCompile(`\nquorlog_commit_duration_seconds_count (\d+)`).FindStringSubmatch(metrics)[1])
 	requireNoError(t, err)
 	requireStatusCode(t, postEvent(t, gateway, "a"), http.StatusCreated)
 	requireStatusCode(t, postEvent(t, gateway, "b"), http.StatusCreated)

@@ -88,8 +88,7 @@ func (c testCluster) reloadCredentials(names ...string) {
 	c.t.Helper()
 	for _, name := range names {
 		member := c.GetMember(name)
-		previous, err := member.FetchStatus(c.t.Context())
-		requireNoError(c.t, err)
+		previous := waitForValue(c.t, member.FetchStatus)
 		requireNoError(c.t, syscall.Kill(member.PID, syscall.SIGHUP))
 		waitUntil(c.t, func() error {
 			status, err := member.FetchStatus(c.t.Context())

@@ -88,9 +88,7 @@ func (c mixedCluster) listNames(role service.Role) []string {
 func (c mixedCluster) requireReleasedFeatureLevel() {
 	c.t.Helper()
 	for _, member := range c.ListMembers() {
-		status, err := member.FetchStatus(c.t.Context())
-		requireNoError(c.t, err)
-		if status.FeatureLevel > releasedLevel {
+		if status := waitForValue(c.t, member.FetchStatus); status.FeatureLevel > releasedLevel {
 			c.t.Fatalf("%s has feature level %d while a member runs the released binary, expected %d", member.Name, status.FeatureLevel, releasedLevel)
 		}
 	}

@@ -20,8 +20,7 @@ func TestZonesAndSettings(t *testing.T) {
 	t.Parallel()
 	cluster := startPlannedCluster(t, planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 1, GatewayCount: 2, ZoneCount: 3, IsSecure: true}))
 	gateway := cluster.GetMember("gateway-2")
-	members, err := gateway.FetchMembers(newWaitContext(t))
-	requireNoError(t, err)
+	members := waitForValue(t, gateway.FetchMembers)
 	if !slices.ContainsFunc(members, func(member service.Member) bool { return member.Name == "voter-3" && member.Zone == "zone-3" }) {
 		t.Fatalf("the members are %+v, expected voter-3 in zone-3", members)
 	}
@@ -72,9 +71,7 @@ func TestDrainingGatewayServesWhileItsClientsMoveAndTheyReturn(t *testing.T) {
 	appendUntilServedBy := func(member localcluster.Member) {
 		t.Helper()
 		countAppends := func() (count uint64) {
-			status, err := member.FetchStatus(newWaitContext(t))
-			requireNoError(t, err)
-			for _, waitCount := range status.Appends.AcknowledgedByWait {
+			for _, waitCount := range waitForValue(t, member.FetchStatus).Appends.AcknowledgedByWait {
 				count += waitCount
 			}
 			return count

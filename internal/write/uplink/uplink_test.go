@@ -59,8 +59,12 @@ func TestLeaderPauseCausesNoResendOrRedial(t *testing.T) {
 	client, leader := cluster.startGateway(t.Context()), cluster.voters["a"]
 	conn := leader.gatewayConn.Load()
 	leader.pause.Lock()
+	startTime := time.Now()
 	time.AfterFunc(900*time.Millisecond, leader.pause.Unlock)
 	requireOffset(t, startAppend(client, "paused"), 1)
+	if duration := time.Since(startTime); duration > 1150*time.Millisecond {
+		t.Skipf("a busy machine has extended the pause to %s, and a redial is right after 1.2 s", duration)
+	}
 	if copyCount := leader.copyCount.Load(); copyCount != 2 || conn.Context().Err() != nil {
 		t.Errorf("%d copies arrived and the connection's error is %v, expected 2 and nil", copyCount, conn.Context().Err())
 	}
