@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
-	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/rawsocket"
 )
 
 var errTLSRequired = problem.Errorf(problem.Unauthenticated, "this member accepts only TLS; pass --credentials with a directory from `quorlog init`, or --ca-file and --token-file")
@@ -18,8 +18,7 @@ var errTLSRequired = problem.Errorf(problem.Unauthenticated, "this member accept
 type admission struct {
 	identity *Identity
 	// gates has a queue for each role, so that a voter's redial never waits behind clients or gateways.
-	gates   map[service.Role]*handshakeGate
-	shedder handshakeShedder
+	gates map[service.Role]*handshakeGate
 }
 
 func newAdmission(identity *Identity) *admission {
@@ -27,6 +26,7 @@ func newAdmission(identity *Identity) *admission {
 	for _, role := range allRoles {
 		a.gates[role] = newHandshakeGate()
 	}
+	a.gates[RoleClient].pacer.hasPendingAppends = identity.HasPendingAppends
 	return a
 }
 
@@ -82,10 +82,7 @@ func (a *admission) acceptTLS(conn *Conn) error {
 				role, newConfig = memberRole, a.identity.Member.NewMemberAcceptConfig
 			}
 		}
-		err := socket.acquireSlot(a.gates[role])
-		if err == nil && role == RoleClient {
-			err = a.shedder.checkHello(clock.Now(), conn.getReceiveIdleTime())
-		}
+		err := socket.acquireSlot(a.gates[role], conn.getReceiveIdleTime())
 		return newConfig(), err
 	}})
 	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
@@ -95,4 +92,10 @@ func (a *admission) acceptTLS(conn *Conn) error {
 		conn.Close() // The peer has a TLS alert, and no plaintext may follow it.
 	}
 	return err
+}
+
+// getReceiveIdleTime includes the wait in the listen queue and in the kernel's run queue.
+func (c *Conn) getReceiveIdleTime() (idleTime time.Duration) {
+	_ = c.raw.Control(func(descriptor uintptr) { idleTime = rawsocket.GetReceiveIdleTime(descriptor) })
+	return idleTime
 }

@@ -17,25 +17,42 @@ var errGateTimeout = errors.New("too many TLS handshakes are waiting")
 
 // handshakeGate limits the threads that compute handshakes for unauthenticated peers. Thousands of
 // runnable handshakes would otherwise queue in front of heartbeats and appends.
-type handshakeGate struct{ slots chan struct{} }
+type handshakeGate struct {
+	// freeSlots has, for each free slot, the time from which it was due to be free.
+	freeSlots chan time.Time
+	pacer     handshakePacer
+}
 
 func newHandshakeGate() *handshakeGate {
-	return &handshakeGate{slots: make(chan struct{}, max(1, budget.GetThreadLimit()/4))}
+	gate := &handshakeGate{freeSlots: make(chan time.Time, max(1, budget.GetThreadLimit()/4))}
+	for range cap(gate.freeSlots) {
+		gate.freeSlots <- time.Time{}
+	}
+	return gate
+}
+
+// heldSlot is a slot of gate, which stays unused for delay after its release.
+type heldSlot struct {
+	gate  *handshakeGate
+	delay time.Duration
 }
 
 // gatedConn holds a slot from the ClientHello until the server's answer is computed. It never holds
 // one while it waits for the network, so a silent peer occupies nothing.
 type gatedConn struct {
 	net.Conn
-	heldGate atomic.Pointer[handshakeGate]
+	slot atomic.Pointer[heldSlot]
 }
 
-func (c *gatedConn) acquireSlot(gate *handshakeGate) error {
+// acquireSlot takes the time for which the ClientHello has already waited.
+func (c *gatedConn) acquireSlot(gate *handshakeGate, helloAge time.Duration) error {
+	arrivalTime := time.Now().Add(-helloAge)
 	select {
-	case gate.slots <- struct{}{}:
-		c.heldGate.Store(gate)
+	case freeTime := <-gate.freeSlots:
 		// The previous holder has passed on its time slice too, ahead of every other goroutine.
 		runtime.Gosched()
+		now := time.Now()
+		c.slot.Store(&heldSlot{gate, gate.pacer.getDelay(now, min(now.Sub(arrivalTime), now.Sub(freeTime)))})
 		return nil
 	case <-time.After(gateTimeout):
 		return errGateTimeout
@@ -43,8 +60,14 @@ func (c *gatedConn) acquireSlot(gate *handshakeGate) error {
 }
 
 func (c *gatedConn) releaseSlot() {
-	if gate := c.heldGate.Swap(nil); gate != nil {
-		<-gate.slots
+	slot := c.slot.Swap(nil)
+	if slot == nil {
+		return
+	}
+	if freeTime := time.Now().Add(slot.delay); slot.delay == 0 {
+		slot.gate.freeSlots <- freeTime
+	} else {
+		time.AfterFunc(slot.delay, func() { slot.gate.freeSlots <- freeTime })
 	}
 }
 
@@ -75,6 +98,6 @@ func NewTLSListener(listener net.Listener, member *credentials.Member) net.Liste
 	return tls.NewListener(gatedListener{listener}, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		config := member.NewClientAcceptConfig()
 		config.MinVersion = tls.VersionTLS12
-		return config, hello.Conn.(*gatedConn).acquireSlot(gate)
+		return config, hello.Conn.(*gatedConn).acquireSlot(gate, 0)
 	}})
 }

@@ -20,6 +20,9 @@ type Identity struct {
 	Versions wire.VersionRange
 	// ObserveMemberConn, unless nil, gets each connection with another member after its handshake. It must not block, and is immutable.
 	ObserveMemberConn func(*Conn)
+	// HasPendingAppends, unless nil, reports whether clients wait for this member's answers to appends. Only
+	// then does a lack of CPU time slow down the handshakes of other clients. It is set before Serve.
+	HasPendingAppends func() bool
 	Security
 	clusterID    atomic.Pointer[event.ClusterID]
 	featureLevel atomic.Uint32

@@ -19,6 +19,20 @@ const (
 	maxMismatchCount = 1024
 )
 
+// Pacing of clients' handshakes.
+const (
+	// A handshake is late from a wait of lateHandshakeWait for the CPU. Each lower wait has a weight of 1/cpuWaitSmoothing.
+	lateHandshakeWait = 20 * time.Millisecond
+	cpuWaitSmoothing  = 4
+	// The next handshake follows a late one after pacingFactor times the wait, at most maxPacingDelay.
+	pacingFactor   = 4
+	maxPacingDelay = gateTimeout / 2
+	// The first lateBurstCount late handshakes after lateBurstInterval without one cause no delay.
+	// That is twice the share of one of 600 gateways in the clients of a lost zone.
+	lateBurstCount    = 16
+	lateBurstInterval = 5 * time.Second
+)
+
 // Host names.
 const (
 	// lookupTimeout lets the system's resolver wait 5 s for a dead name server, for each of several search domains.

@@ -21,6 +21,7 @@ import (
 func (h *Host) newBackend(role Role) (_ service.Backend, runQuotas func(context.Context)) {
 	resources := budget.NewResources(h.Config.Memory.GetClientLimits())
 	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink), &resources.CPURefusalCount)
+	h.Identity.HasPendingAppends = func() bool { return appender.CountAppends().PendingCount > 0 }
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: appender.CountAppends}
 	// The wait for a quota is no part of the measured wait, or one throttled producer would raise the p99 of the cluster.
 	throttled := throttle.NewAppender(appender, h.Uplink, int(h.Config.Memory.PendingBytes/quotaMemoryDivisor))
