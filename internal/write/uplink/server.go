@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -112,6 +113,7 @@ func (s *Server) IsOverloaded() bool { return s.blocks.Grantor.IsLimiting() }
 func (s *Server) ServeConn(conn *transport.Conn) {
 	var queries errgroup.Group
 	var usedCredit version3Credit
+	var turn readTurn
 	queries.SetLimit(maxConcurrentQueries)
 	s.addConnection(conn)
 	s.sendAnnouncement(conn)
@@ -122,7 +124,7 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 		}
 		frameRequestCount := 1
 		if frame.Kind == kindBlock {
-			frameRequestCount, err = s.handleBlock(conn, frame.Payload)
+			frameRequestCount, err = s.handleBlock(conn, frame.Payload, &turn)
 		} else if isVersion3Append(conn, frame) {
 			err = s.handleVersion3Append(conn, frame.Payload, &usedCredit)
 		} else {
@@ -170,9 +172,12 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 	return nil
 }
 
-func (s *Server) handleBlock(conn *transport.Conn, payload []byte) (appendCount int, err error) {
+func (s *Server) handleBlock(conn *transport.Conn, payload []byte, turn *readTurn) (appendCount int, err error) {
 	err = decodeBlockFrame(payload, func(received *block.Block) {
 		appendCount = len(received.Entries)
+		if turn.isEnded(clock.Now(), received) {
+			runtime.Gosched()
+		}
 		s.submitBlock(received, blockSender{conn})
 	})
 	return appendCount, err

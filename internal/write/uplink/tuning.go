@@ -64,6 +64,8 @@ const (
 	burstInterval = 100 * time.Microsecond
 	// voterClockWindow is how long a voter's fastest statement of its clock counts at least. Clocks drift by milliseconds in that time.
 	voterClockWindow = 10 * time.Second
+	// readTurnDuration is the range of send times that a leader reads from one connection's backlog before it reads the others.
+	readTurnDuration = 20 * time.Millisecond
 	// maxInboxBytes bounds the appends that wait for dispatcher.mutex. Beyond it, their callers sleep for fullInboxDelay.
 	maxInboxBytes  = 4 << 20
 	fullInboxDelay = time.Millisecond
