@@ -32,7 +32,8 @@ type fullProbe struct {
 	// startedAt and elapsedRounds refer to the stage.
 	startedAt     clock.Instant
 	elapsedRounds int
-	sample        []*member
+	// unanswered has the members of the stage that may still be silent. Without it, each round would visit every member.
+	unanswered []*member
 	// pingTarget is fullProbeRequest or empty.
 	pingTarget string
 	// indirectlyHeard has the members that answered through a relay or over TCP while they were silent.
@@ -40,8 +41,7 @@ type fullProbe struct {
 	lateAnswerCount int
 	// memberList is nil until a result is sent or received.
 	memberList *memberList
-	// resultExpiry ends the reduced pings that the last result allows.
-	resultExpiry clock.Instant
+	results    resultTrust
 
 	lastRequester             *member
 	lastRequestedAt           clock.Instant
@@ -50,8 +50,13 @@ type fullProbe struct {
 }
 
 func (c *fullProbe) startStage(now clock.Instant, stage fullProbeStage, pingTarget string) {
-	c.stage, c.startedAt, c.elapsedRounds, c.pingTarget, c.indirectlyHeard, c.sample = stage, now, 0, pingTarget, nil, nil
-	c.lateAnswerCount, c.memberList, c.resultExpiry = 0, nil, 0
+	c.stage, c.startedAt, c.elapsedRounds, c.pingTarget, c.indirectlyHeard, c.unanswered = stage, now, 0, pingTarget, nil, nil
+	c.lateAnswerCount, c.memberList, c.results = 0, nil, resultTrust{}
+}
+
+func (n *Node) startFullProbe(pingTarget string) {
+	n.fullProbe.startStage(n.now, stageFullProbe, pingTarget)
+	n.fullProbe.unanswered = slices.Clone(n.livePeers.members)
 }
 
 // discardSilence follows a pause of this node. Each silent member then gets two more pings.
@@ -120,16 +125,20 @@ func (n *Node) mayStartFullProbe() bool {
 // observeFullProbeAnswer precedes the update of sender.heardAt. The sequence of a full probe's ping is its send time.
 func (n *Node) observeFullProbeAnswer(sender *member, ack *packet) {
 	c, sendTime := &n.fullProbe, clock.Instant(ack.sequence)
-	if c.stage == stageFullProbe && !n.hasAnsweredFullProbe(sender) && sendTime >= c.startedAt && n.now.Sub(sendTime) >= lateAnswerDelay {
+	if c.stage != stageFullProbe || n.hasAnsweredFullProbe(sender) || sendTime < c.startedAt {
+		return
+	}
+	if n.now.Sub(sendTime) >= lateAnswerDelay {
 		c.lateAnswerCount++
 	}
+	c.results.isRefuted = c.results.isRefuted || n.now < c.results.expiry
 }
 
 func (n *Node) handleFullProbeRequest(requester *member) {
 	c := &n.fullProbe
 	if requester != c.lastRequester && n.now < c.lastRequestedAt.Add(fullProbeRequestLifetime) && c.lastRequester != nil &&
 		c.stage != stageFullProbe && n.mayStartFullProbe() {
-		c.startStage(n.now, stageFullProbe, "")
+		n.startFullProbe("")
 	}
 	c.lastRequester, c.lastRequestedAt = requester, n.now
 }
@@ -138,34 +147,35 @@ func (n *Node) advanceFullProbe() {
 	c := &n.fullProbe
 	if c.stage == stageIdle && n.now >= c.nextSample && n.mayStartFullProbe() && n.hasFailedSubjects() {
 		c.startStage(n.now, stageSample, "")
-		c.sample = n.livePeers.sampleMembers(n.random, sampleSize, nil)
+		c.unanswered = n.livePeers.sampleMembers(n.random, sampleSize, nil)
 	}
 	if c.stage == stageSample {
 		n.advanceSample()
 	}
 	if c.stage == stageFullProbe {
-		n.advanceFullFullProbe()
+		n.advanceFullStage()
 	}
 	c.elapsedRounds++
 }
 
 func (n *Node) advanceSample() {
 	c := &n.fullProbe
-	silent := n.listSilent(c.sample)
+	silent := n.listSilent(c.unanswered)
 	switch {
-	case !n.isMassFailure(len(silent)*len(n.livePeers.members)/max(1, len(c.sample)), minSampleSilentPercent):
+	case !n.isMassFailure(len(silent)*len(n.livePeers.members)/max(1, len(c.unanswered)), minSampleSilentPercent):
 		c.stage, c.nextSample = stageIdle, n.now.Add(2*tickInterval)
 	case time.Duration(c.elapsedRounds)*roundInterval >= n.roundTrips.GetTimeout() && !n.hasBacklog:
-		c.startStage(n.now, stageFullProbe, fullProbeRequest)
+		n.startFullProbe(fullProbeRequest)
 		c.endResultWait()
 	case c.elapsedRounds%samplePingRounds == 0:
 		n.multicastPacket(silent, packet{kind: kindPing})
 	}
 }
 
-func (n *Node) advanceFullFullProbe() {
+func (n *Node) advanceFullStage() {
 	c := &n.fullProbe
-	silent := n.listSilent(n.livePeers.members)
+	c.unanswered = slices.DeleteFunc(c.unanswered, n.hasAnsweredFullProbe)
+	silent := n.listSilent(c.unanswered)
 	// A node that hears nobody is itself the likely fault.
 	isIsolated := c.elapsedRounds >= fullProbeSuspectRounds && !slices.ContainsFunc(n.livePeers.members, n.hasAnsweredFullProbe)
 	// Until all pings are sent, packet loss also makes a member answer only indirectly.
@@ -193,23 +203,17 @@ func (n *Node) advanceFullFullProbe() {
 		if c.elapsedRounds == fullProbeSuspectRounds {
 			n.checkReachability(silent)
 		}
-		n.multicastPacket(slices.DeleteFunc(silent, func(m *member) bool { return !n.isFullProbePingDue(m) }),
-			packet{kind: kindPing, sequence: uint64(n.now), target: c.pingTarget})
+		n.multicastPacket(n.selectFullProbeTargets(silent), packet{kind: kindPing, sequence: uint64(n.now), target: c.pingTarget})
 	}
 	if c.pingTarget == fullProbeRequest && (c.stage == stageIdle || c.elapsedRounds >= resultRound && (c.elapsedRounds-resultRound)%fullProbePingRounds == 0) {
 		n.sendFullProbeResult()
 	}
 }
 
-func (n *Node) isFullProbePingDue(m *member) bool {
-	hash, round := m.nameHash^n.self.nameHash, n.fullProbe.elapsedRounds
-	switch {
-	case n.now < n.fullProbe.resultExpiry && round < lastPingsRound:
-		return int(hash%(lastPingsRound-resultWaitRounds)) == round-resultWaitRounds
-	case round < fullProbeStartRounds:
-		return int(hash%firstPingRounds) == round-resultWaitRounds
-	}
-	return int(hash%fullProbePingRounds) == round%fullProbePingRounds
+// isJudgedByFullProbe reports whether the record of m says only what this node's full probe is finding, and so that of every other survivor.
+func (n *Node) isJudgedByFullProbe(m *member) bool {
+	return n.fullProbe.stage == stageFullProbe && !n.hasAnsweredFullProbe(m) &&
+		(m.state == stateSuspect || m.state == stateDead) && m.countSuspicionReports(reasonConnectionRefused) == 0
 }
 
 func (n *Node) hasAnsweredFullProbe(m *member) bool { return m.heardAt >= n.fullProbe.startedAt }

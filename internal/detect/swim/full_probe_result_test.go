@@ -60,3 +60,35 @@ func TestFullProbeOutlivesItsRequesters(t *testing.T) {
 	}
 	w.runUntilListed(3500*time.Millisecond, 1, stateDead, failed...)
 }
+
+// A member may have answered the requesters after their last result that arrived.
+func TestEverySilentMemberIsPingedAfterAStaleResult(t *testing.T) {
+	t.Parallel()
+	w, failed := silenceThird(t, func(*process) {})
+	isRequester := func(p *process) bool { return p.fullProbe.pingTarget == fullProbeRequest }
+	w.runUntil("a requester has sent its last result but one", 5*time.Second, func() bool {
+		return slices.ContainsFunc(w.listRunning(), func(p *process) bool {
+			return p.fullProbe.elapsedRounds >= fullProbeVerdictRounds-fullProbePingRounds+2
+		})
+	})
+	survivors := slices.DeleteFunc(w.listRunning(), isRequester)
+	for _, p := range w.listRunning() {
+		if isRequester(p) {
+			w.silenceProcess(p)
+		}
+	}
+	pingedPairs := map[[2]*process]bool{}
+	for _, p := range survivors {
+		for _, s := range p.suspicions { // Its verdict is independent of the full probe.
+			pingedPairs[[2]*process{p, w.byAddress[s.target.Address]}] = true
+		}
+	}
+	w.isCut = func(from, to *process) bool {
+		pingedPairs[[2]*process{from, to}] = true
+		return false
+	}
+	w.mayListDead = func(observer, listed *process) bool {
+		return pingedPairs[[2]*process{observer, listed}] || !slices.Contains(survivors, observer)
+	}
+	w.runUntilListed(2*time.Second, 1, stateDead, failed...)
+}

@@ -20,7 +20,7 @@ func (n *Node) mergeGossip(r record) {
 	wasLive := known != nil && known.state.isLive() && known.processID == r.processID && known.Zone == r.Zone
 	isPlannedRestart := known != nil && known.isPlannedRestart(&r)
 	switch m := n.mergeRecord(r, sourceGossip); {
-	case m == nil:
+	case m == nil || n.isJudgedByFullProbe(m):
 	case isPlannedRestart:
 		// A rolling restart would otherwise keep every member gossiping at the full rate, and pulling what is in transit.
 		n.queue.pushThrottled(m)

@@ -136,8 +136,11 @@ const (
 	// resultRound leaves the last of the first pings 100 ms for its answer.
 	resultRound    = fullProbeStartRounds + 1
 	resultLifetime = (fullProbePingRounds + firstPingRounds) * roundInterval
-	// From lastPingsRound on, every node pings each silent member once more, which finds one whose pause has just ended.
-	lastPingsRound = fullProbeVerdictRounds - fullProbePingRounds - 1
+	// A requester's last result arrives about five rounds before the verdicts. A node without one from conclusiveResultRound on
+	// pings each silent member from lastPingsRound, which finds one whose pause has just ended.
+	conclusiveResultRound = fullProbeVerdictRounds - 9
+	lastPingRounds        = 3
+	lastPingsRound        = fullProbeVerdictRounds - lastPingRounds - 1
 )
 
 // fullProbeBackoff spaces the censuses that find nothing, so that an overloaded host is not loaded further.
