@@ -107,3 +107,8 @@ Both versions ran their own `quorlog-chaos`, the newer at 06dfbc6. Its scenarios
 
 At 171e46e, 5 voters, 20 followers and 400 gateways shared two machines of 4 cores. On each, six processes alternated between spinning for up to 3 s and sleeping for up to 6 s, and the load average was 22.
 The clients' machine delayed and dropped only what it sent. In 61 minutes there were 7,320,737 appends, 192 hedges, 186 moves and 15,379 dials. p99 was 348 ms, and the worst wait 1,561 ms.
+
+## Zones, the storm and 2,000 members
+
+On one machine the gateways use 15 of their 16 CPUs before any fault, so further work becomes a backlog there. The question for separate machines: do the loss of a zone, the storm
+and 2,000 members meet their targets when hosts have spare CPU time, and when the two ends of a handshake do not share a host?
