@@ -112,3 +112,4 @@ The clients' machine delayed and dropped only what it sent. In 61 minutes there 
 
 On one machine the gateways use 15 of their 16 CPUs before any fault, so further work becomes a backlog there. The question for separate machines: do the loss of a zone, the storm
 and 2,000 members meet their targets when hosts have spare CPU time, and when the two ends of a handshake do not share a host?
+And what do a killed and a paused leader add there? The host of the single machine withheld too much CPU time to resolve them.
