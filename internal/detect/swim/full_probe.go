@@ -88,9 +88,18 @@ func (n *Node) listSilent(members []*member) []*member {
 // isMassFailure adds the recent deaths to silentCount, because observers report most killed members
 // within a second and leave only a few to the full probe.
 func (n *Node) isMassFailure(silentCount, minPercent int) bool {
+	return n.isMassFailureSince(n.fullProbe.startedAt.Add(-tickInterval), silentCount, minPercent)
+}
+
+// hasRecentMassFailure is true while the members' rings may differ widely, so that a live member's heartbeats go to the dead.
+func (n *Node) hasRecentMassFailure() bool {
+	return n.isMassFailureSince(n.now.Add(-ringRepairDuration), 0, minFullProbeSilentPercent)
+}
+
+func (n *Node) isMassFailureSince(start clock.Instant, silentCount, minPercent int) bool {
 	deathCount := 0
 	for _, m := range n.departedPeers.members {
-		if m.state == stateDead && m.changedAt >= n.fullProbe.startedAt.Add(-tickInterval) {
+		if m.state == stateDead && m.changedAt >= start {
 			deathCount++
 		}
 	}

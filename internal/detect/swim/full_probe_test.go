@@ -127,3 +127,24 @@ func TestLossStarvationAndJoinsStartNoFullProbe(t *testing.T) {
 	}
 	w.requireNoFullProbe(*faultDuration)
 }
+
+// The starved member sends its heartbeats to its lost observers, so the new ones know of no grace period.
+func TestStarvedMemberSurvivesTheLossOfItsObservers(t *testing.T) {
+	t.Parallel()
+	const longPause = 9 * time.Second
+	w := newCluster(t, maxRaceProcesses)
+	starved := w.processes[10]
+	w.mayListDead = func(_, listed *process) bool { return listed != starved && listed.isPaused }
+	for range 4 {
+		w.pauseProcess(starved, time.Second)
+		w.runFor(time.Second + time.Millisecond)
+	}
+	w.pauseProcess(starved, longPause)
+	for _, p := range w.processes {
+		if p.index >= 70 || slices.Contains(starved.observers, starved.byName[p.self.Name]) {
+			w.silenceProcess(p)
+		}
+	}
+	w.runFor(longPause)
+	w.runUntil("views converge", 20*time.Second, w.isConverged)
+}

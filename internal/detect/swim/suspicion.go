@@ -125,12 +125,12 @@ func (n *Node) advanceSuspicions() {
 			return true
 		}
 		timeoutRounds := s.getTimeoutRounds(possibleAccuserCount)
-		if n.isStarvationCommon() {
-			// Starved observers forward their grace periods too late, so a failed probe alone proves nothing.
-			if s.cause == reasonProbeFailed {
-				return false
-			}
-			// The accused may have had no time slice in which to ask for a grace period.
+		// Starved observers forward their grace periods too late, so a failed probe alone proves nothing.
+		if n.isStarvationCommon() && s.cause == reasonProbeFailed {
+			return false
+		}
+		// The accused may have had no time slice in which to ask for a grace period, or no live observer to ask.
+		if n.isStarvationCommon() || s.elapsedRounds >= timeoutRounds && n.hasRecentMassFailure() {
 			timeoutRounds = max(timeoutRounds, maxSuspicionRounds)
 		}
 		if s.elapsedRounds >= timeoutRounds && n.now >= n.getGraceEnd(s) && !n.hasBacklog {

@@ -133,6 +133,8 @@ const (
 	lateAnswerDelay          = 500 * time.Millisecond
 	maxSilentPerLateAnswer   = 4
 	fullProbeRequestLifetime = 2 * time.Second
+	// Within ringRepairDuration, a starved member pulls the verdicts, verifies them, and turns to its new observers.
+	ringRepairDuration = 20 * time.Second
 	// resultRound leaves the last of the first pings 100 ms for its answer.
 	resultRound    = fullProbeStartRounds + 1
 	resultLifetime = (fullProbePingRounds + firstPingRounds) * roundInterval
