@@ -67,6 +67,33 @@ Cells are thousands of packets from all 424 survivors, in virtual time, with 211
 - Seed sweeps found an older bug. When only TCP crossed a partition, the members that had answered that way were later reported as `udp_blocked`, stopped counting as silent,
   and so no longer showed that a path had failed. That caused false deaths in 2 of 40 seeds before these changes, 4 of 40 after them, and none of 60 with the fix.
 
+## The pings to the dead were still quadratic
+
+After those changes, over half of the packets were each survivor's two pings to each lost member. Cells are thousands of packets in the first 4.5 s, in virtual time, with a third silent and seed 1.
+
+| Design | 635 members | 2,000 members |
+|---|---|---|
+| Before | 382 | 2,529 |
+| **While results arrive, a member pings one silent member in a round, and forwards no suspicion that its own probe shares** | 179 | 618 |
+
+The second part alone accounts for about 60 and 200 of the difference, by the count of gossip packets. All survivors still list the dead within 4.5 s.
+
+- One answer from a member that the results omit ends the trust in them. The requesters would have listed such a member as dead before, too.
+- A member whose last result is stale pings everybody once just before its verdicts. The first version lacked that, and could have missed a pause that had just ended.
+- Each round visited every member, a fifth of the test's CPU time with 2,000. It now visits those that have not answered.
+- With 5% loss and silenced requesters, 3 of 100 seeds miss the 5 s, both before and after.
+
+The change shows no gain in the [producers' waits](../measurements/faults-on-separate-machines.md#zones-the-storm-and-2000-members), whose worst is in the first second. Its CPU time on real processes was not compared.
+
+## Starved members that lose their observers
+
+With 2,000 members on saturated hosts, 24 live gateways were listed as dead in one of three trials. That build had the change above, and we have no trial without it.
+Several hosts listed the same members, which suggests gossiped verdicts of observers. A starved member runs no full probe, so it learns of the deaths late, and sends its heartbeats to lost observers.
+The others have new rings, and accuse it without knowing of any grace period. We inferred that, because the gateways' logs were not kept.
+
+A model of it, `TestStarvedMemberSurvivesTheLossOfItsObservers`, failed on 12 of 12 seeds. Suspicions now last at least 8 s for 20 s after a mass failure, and 11 pass.
+In the other, a full probe lists the member. The price is that a further silent member is listed about 6 s later in that time. The fix was not tried on separate machines.
+
 ## Phi
 
 Phi was a fixed timeout in effect: its floors gave 1.96 s whatever it observed. It now fits the lateness of heartbeats, and starts the probe after 1.26 s on a quiet

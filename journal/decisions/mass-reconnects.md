@@ -51,9 +51,9 @@ The runs after the changes also skipped the key exchange for a peer that had clo
 **`reconnect-storm` still fails at peak load.** In one run, 3,710 appends failed, the backlog was 6.4 s, and connected Go clients waited for up to 11.4 s. The run before it had failed appends too,
 and was interrupted before its figures. There was no election or false death. The machine was full: the storm's generators took 8 cores, and the peak load's own generator fell from 5 cores to 2.
 
-### Pacing, which is not merged
+### Pacing, the first version
 
-The alternative replaces the [refusal of late handshakes](tls-storm.md#refusing-late-handshakes). Once a ClientHello has waited 20 ms for the process, the gate stays closed after each
+Its branch was lost. It replaced the [refusal of late handshakes](tls-storm.md#refusing-late-handshakes). Once a ClientHello has waited 20 ms for the process, the gate stays closed after each
 client's handshake for four times that wait, at most 500 ms. The first 2 s of those delays are waived. Three alternating runs each, on one machine:
 
 | | Refusal | Pacing |
@@ -67,6 +67,40 @@ client's handshake for four times that wait, at most 500 ms. The first 2 s of th
 A time limit of 50 s ended four runs before they wrote their figures. So the backlog, the peak load's failures and the time to connect are unknown with pacing.
 It has a risk that was not tested: it also slows the handshakes of a member that other processes starve, and that has no appends to protect.
 
+### Pacing, as merged
+
+It replaces the refusal, and differs from the first version in three ways.
+
+- **It needs unanswered appends.** That removes the risk above.
+- **A wait counts only from when the gate was due to open.** The age of a hello includes its queue at the gate, which pacing prolongs, so 3,000 clients of one healthy gateway would have sustained it (derived).
+  The estimate rises at once and falls by a quarter with each handshake, because one that directly follows another never waits.
+- **The first 16 late handshakes are free,** instead of 2 s of delays. At waits of 100 ms those 2 s are five handshakes, and a lost zone sends each gateway eight.
+
+`quorlog-chaos run --peak --secure --heal-without-load reconnect-storm` on one machine, alternately. The second build also has the changes to gossip and to a pause's backlog, which this scenario should not exercise.
+A limit of 66 s ended three runs during the final check, so their backlog is unknown.
+
+| | Refusal | Pacing |
+|---|---|---|
+| Failed appends | At least 76,702; at least 6; 107 | None of the storm's; 0; 0 |
+| Backlog, s (target 3) | Unknown; unknown; 4.8 | Unknown; over 5; 2.2 |
+| The storm's p99, s; one generator's in the ended runs | Failed appends; 10.6; 8.5 | 3.3; 1.8; 1.9 |
+| Worst wait of the connected Go clients, s | Unknown; unknown; 8.2 | Unknown; 7.3; 7.2 |
+| Withheld CPU seconds | 630; 301; 132 | 506; 248; 87 |
+
+The host became calmer from run to run, which favours the second build of each pair. In no finished run of either build did all of the storm's producers connect.
+The generator sends their appends through the connected ones, so real producers would fare worse than these figures.
+
+On separate machines pacing gained nothing. Each of twelve hosts had 50 gateways and one generator with 7,583 connections. In four of the six trials, half of the hosts had each build. Cells are refusal, then pacing.
+
+| Cores withheld from the host, of 8 | Hosts | Hosts with failed appends | Failed appends | Median backlog, s | Median time to connect, s |
+|---|---|---|---|---|---|
+| Under 0.5 | 12; 8 | 0; 1 | 0; 18 | 0.09; 0.14 | 3.1; 3.8 |
+| 0.5 to 1.5 | 13; 12 | 5; 3 | 11,332; 1,192 | 0.15; 0.22 | 3.8; 4.7 |
+| More | 11; 16 | 6; 12 | 25,092; 118,735 | 3.4; 4.9 | 7.9; 11.2 |
+
+On the failing hosts, the generator itself sent 2 to 10 s late. We suspect that its own 512 dials starve it, and that each handshake which pacing lets expire adds a dial. The peak load came from other hosts,
+failed no append, and waited at most 1.3 s. Pacing stays for its result on one machine, where the gateways are the limit. **The target is missed with both designs once a host loses more than half a core.**
+
 ## An idle connection
 
 With 5,000 TLS connections at a gateway, each held 8.2 KiB of stack and 7.3 KiB of live heap, and added about 24 KiB to the resident size.
@@ -75,6 +109,10 @@ With those in functions of their own, a stack is 4.2 KiB after a collection, and
 because it includes the collector's headroom and memory that the runtime has yet to return. **The aim of half is missed.**
 
 Half of the heap is inside `crypto/tls`. The next step is a connection without a goroutine, which needs a poller of our own and resumable handlers. It was not built.
+
+With 10,000 connections, one added 19.4 and 20.0 KiB to the anonymous resident size. Its live heap is 7 KiB: 1.8 for the two AES-GCM states, 0.9 for the session's buffers, 0.9 for the session,
+0.7 for `transport.Conn`, and 0.6 for its own TLS configuration. Its stack is 4.1 KiB, and the rest is free heap. We tried less headroom for the collector: `GOGC=25` gave 16.0 and 16.3 KiB.
+That still misses the aim and collects four times as often, so it is not the default. The live memory alone is nearly the aim, so only a design without the stack can meet it.
 
 ## Kafka clients of a draining gateway
 

@@ -67,3 +67,21 @@ flush interval, at most 20 ms, which saves the leader packets when it needs that
 
 Gateways could hold the backlog and let new appends overtake it, which would meet that count at R = 140,000. Every held append would then wait about 900 ms, and
 pipelined appends would lose their order. We did not build it. At 8,000 a second the delayed appends were 0.89 s of the load.
+
+### Reading it oldest first
+
+Gateways sent their appends in order, but the resumed leader read each connection to its end, so the oldest append of the last connection waited for the newest ones of all others.
+A connection's goroutine now yields after each 20 ms of send times, if its blocks are over 40 ms late.
+
+`quorlog-chaos run --secure --heal-without-load --gateways 100 --rate 12000 leader-pauses-once` on 6 CPUs, alternately:
+
+| ms | Each connection to its end | In turns |
+|---|---|---|
+| Worst wait | 1,160, 1,151, 1,215 | 1,047, 1,038, 989 |
+| Worst wait before the pause | 49, 70, 76 | 103, 125, 80 |
+| Added wait (target 950) | 1,111, 1,081, 1,139 | 944, 914, 909 |
+| Worst wait of the appends from the pause's last 100 ms | 330, 387, 321 | 710, 378, 374 |
+
+The worst wait falls by 110 to 230 ms. The second row flatters the third by about 40 ms, and we do not know why it differs. In the first pair the backlog drained more slowly.
+**At peak load the target is not confirmed.** On one machine the host withheld 200 to 2,200 CPU seconds in each run, and clients waited for seconds before the pause. One trial on
+[noisy separate machines](../measurements/faults-on-separate-machines.md#zones-the-storm-and-2000-members) added 1,075 ms.

@@ -113,3 +113,26 @@ The clients' machine delayed and dropped only what it sent. In 61 minutes there 
 On one machine the gateways use 15 of their 16 CPUs before any fault, so further work becomes a backlog there. The question for separate machines: do the loss of a zone, the storm
 and 2,000 members meet their targets when hosts have spare CPU time, and when the two ends of a handshake do not share a host?
 And what do a killed and a paused leader add there? The host of the single machine withheld too much CPU time to resolve them.
+
+`scripts/run-fault-host` ran on 21 machines of 8 cores, with TLS and 9,000 Go clients on four of them. In most trials some host lost 30 to 60% of its CPU time, and p99 was 120 to 290 ms without a fault.
+**These machines were too noisy to confirm a target of 100 ms.** The build has pacing, the reading of a backlog in turns and the cheaper full probe, except where a row says "before".
+The generators verified every trial in the table. Only one had a false death.
+
+| Fault | Worst wait before it, ms | Worst wait, ms | Worst wait of each producers' host in the first second, ms | Failed appends |
+|---|---|---|---|---|
+| The leader's zone vanishes | 701 | 1,386 | 563, 1,386, 595, 578 | 0 |
+| | 1,889 | 2,784 | 1,399, 2,784, 1,166, 1,311 | 0 |
+| | 778 | 1,498 | 817, 1,033, 927, 1,498 | 0 |
+| The same, before | 381 | 1,156 | 992, 998, 932, 1,156 | 0 |
+| The zone returns, 8 s later | 361 | 479 | | 0 |
+| The leader is paused for 900 ms | 330 | 1,405 | 1,208, 1,405, 1,343, 1,363 | 0 |
+| It is killed | 373 | 423 | 374, 419, 406, 423 | 0 |
+| The zone vanishes, of 2,000 members at 140,000 a second | 7,106 | 9,945 | | 721 |
+| The same at 70,000 a second; **24 false deaths** | 354 | 9,869 | | 0 |
+
+- A lost zone added 685, 895 and 720 ms, against 775 before. The election ended 190 to 260 ms after the fault. The p99 was 170 ms from 5 s on and 220 ms during the return, against 185 before the fault.
+  The record does not separate the clients whose gateway survived.
+- With 2,000 members, the gateways' hosts were busy on 5 to 6 cores before the fault at 140,000 a second, and on 4 at half of that. The survivors then had almost no idle time until the load ended.
+  So these trials show an overload, and do not answer whether larger hosts meet the target. We did not profile them. An earlier trial at 140,000 ended before its verification, with waits of 9.7 s and no false death.
+- [The storm](../decisions/mass-reconnects.md#pacing-as-merged) first came from the producers' four hosts. With and without pacing, thousands of the peak load's appends failed, and TCP connects timed out while the gateways' hosts had idle cores.
+  We suspect those hosts' tunnels, which then carried 52,000 appends a second each. The later trials ran the storm on the gateways' hosts, as [earlier ones](../decisions/tls-storm.md#on-separate-machines) had, so the question about separate ends stays open.
