@@ -14,6 +14,7 @@ With [blocks](../decisions/blocks.md), one 32-core machine no longer saturates t
 5. Should the leader send two copies from a fixed rate on, instead of waiting for a congestion?
 6. With striped connections and a leader that compresses nothing twice, what limits the rate, and what makes the p99? One machine has no tunnel, no limit for one stream, and too few cores for 600 gateways.
 7. Why does a commit take 30 ms at that rate, with round trips of 2 ms and syncs of 1 ms? Five voters and six hosts with a few large gateways suffice for that.
+8. Do the window of 16 MiB and the queue of 128 MiB cap the rate when hypervisors delay commits? The same small cluster answers that.
 
 ## Method
 
