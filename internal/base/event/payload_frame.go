@@ -86,14 +86,6 @@ func (f *PayloadFrame) locatePayload(payload []byte) (start int, isFound bool) {
 	return int(distance), distance < uintptr(len(f.payloads)) && len(payload) <= len(f.payloads)-int(distance)
 }
 
-// EstimateSavedBytes returns the append's share of what its Frame saves, or 0 without one.
-func (a *Append) EstimateSavedBytes() int {
-	if a.Frame == nil {
-		return 0
-	}
-	return int(float64(len(a.Payload)) * max(1-float64(len(a.Frame.compressed))/float64(len(a.Frame.payloads)), 0))
-}
-
 // MarkDuplicate states that the log already has the append's request ID with the same payload. A batch may then keep
 // that payload as padding, which reveals nothing that the original does not.
 func (a *Append) MarkDuplicate() {

@@ -75,7 +75,6 @@ const (
 )
 
 // A voter's pending share holds peak load through a pause of 900 ms from a limit of 1 GiB up.
-// The leader's credit fills a quarter of it, which at its maximum is 110 ms of 700,000 appends a second.
 var sharesByRole = map[service.Role]struct{ tail, index, digests, backlog, pending, client, coldBatches, kafkaReadAhead share }{
 	service.RoleVoter: {
 		// A killed voter looks paused until its memory is freed, so a larger tail slows failover.
@@ -83,7 +82,7 @@ var sharesByRole = map[service.Role]struct{ tail, index, digests, backlog, pendi
 		index:       share{4, 8 * mib, dedup.DefaultMemoryBytes},
 		digests:     share{64, mib, dedup.DefaultDigestBytes},
 		backlog:     share{10, minBacklogBytes, raft.DefaultLimits.BacklogBytes},
-		pending:     share{12, minQueueBytes, 256 * mib},
+		pending:     share{12, minQueueBytes, forward.DefaultMaxPendingBytes},
 		client:      share{14, minClientBytes, budget.DefaultClientBytes},
 		coldBatches: share{48, minQueueBytes, 32 * mib},
 	},

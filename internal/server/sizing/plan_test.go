@@ -1,7 +1,6 @@
 package sizing
 
 import (
-	"cmp"
 	"errors"
 	"testing"
 
@@ -17,12 +16,12 @@ func TestLargeMachineGetsTheFullSizes(t *testing.T) {
 	for role, expected := range map[service.Role]Plan{
 		service.RoleVoter: {
 			TailBytes: 64 * mib, IndexBytes: gib, DigestBytes: 64 * mib, BacklogBytes: 384 * mib, ColdBatchBytes: 32 * mib,
-			PendingBytes: 256 * mib, HeapBytes: 2496 * mib, BallastBytes: 384 * mib,
+			HeapBytes: 2496 * mib, BallastBytes: 384 * mib,
 		},
 		service.RoleFollower: {TailBytes: 256 * mib, ColdBatchBytes: 32 * mib, KafkaReadAheadBytes: 160 * mib, HeapBytes: 3584 * mib},
 		service.RoleGateway:  {TailBytes: 4 * mib, ColdBatchBytes: 2 * mib, KafkaReadAheadBytes: 160 * mib, HeapBytes: 3584 * mib},
 	} {
-		expected.LimitBytes, expected.PendingBytes, expected.ClientBytes, expected.DecoderCount = 4*gib, cmp.Or(expected.PendingBytes, 128*mib), 256*mib, 8
+		expected.LimitBytes, expected.PendingBytes, expected.ClientBytes, expected.DecoderCount = 4*gib, 128*mib, 256*mib, 8
 		if actual := ComputePlan(Inputs{Role: role, LimitBytes: 4 * gib, ThreadCount: 8}); actual != expected {
 			t.Errorf("the plan of a %s is %+v, expected %+v", role, actual, expected)
 		}

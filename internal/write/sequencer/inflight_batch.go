@@ -20,8 +20,6 @@ type inflightBatch struct {
 	endOffset event.Offset
 	// pendingBytes is what the unanswered appends count toward Limits.MaxPendingBytes.
 	byteCount, pendingBytes int
-	// savedBytes is the part of byteCount that the senders' compression has removed.
-	savedBytes int
 	// builtAt is clock.Never for a control batch.
 	builtAt clock.Instant
 }
@@ -47,10 +45,7 @@ func (b *inflightBatch) addAppend(current *attempt) {
 	b.receipts = append(b.receipts, newReceiptReply(current.Request, original, false))
 	b.endOffset = original.Offset + event.Offset(original.EventCount)
 	b.byteCount, b.pendingBytes = b.byteCount+current.byteCount-attemptOverheadBytes, b.pendingBytes+current.byteCount
-	b.savedBytes += current.Append.EstimateSavedBytes()
 }
-
-func (b *inflightBatch) getReplicatedBytes() int { return b.byteCount - b.savedBytes }
 
 // addState makes the batch's commit raise the status of state.
 func (b *inflightBatch) addState(state *idState) {

@@ -11,8 +11,7 @@ type Limits struct {
 	BatchBytes int
 	// PipelineDepth is the number of uncommitted batches to aim for under steady load, unless commits are slow.
 	PipelineDepth int
-	// MaxInflightBatches and MaxInflightBytes bound the uncommitted batches, with compressed frames at their compressed size.
-	// Distant voters raise the latter, up to maxWindowGrowth times.
+	// MaxInflightBatches and MaxInflightBytes bound the uncommitted batches. Distant voters raise the latter, up to maxWindowGrowth times.
 	MaxInflightBatches int
 	MaxInflightBytes   int
 	// MaxInflightLookups bounds the lookups that the driver has taken, and neither deferred nor completed.

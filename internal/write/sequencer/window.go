@@ -28,7 +28,7 @@ type window struct {
 func (w *window) add(batch inflightBatch) {
 	w.batches = append(w.batches, batch)
 	w.appendCount += len(batch.appends)
-	w.byteCount += batch.getReplicatedBytes()
+	w.byteCount += batch.byteCount
 	w.pendingBytes += batch.pendingBytes
 	if batch.builtAt != clock.Never {
 		w.lastBuiltAt = batch.builtAt
@@ -47,12 +47,12 @@ func (w *window) removeOldest(now clock.Instant) inflightBatch {
 	oldest := w.batches[0]
 	w.batches[0], w.batches = inflightBatch{}, w.batches[1:]
 	w.appendCount -= len(oldest.appends)
-	w.byteCount -= oldest.getReplicatedBytes()
+	w.byteCount -= oldest.byteCount
 	w.pendingBytes -= oldest.pendingBytes
 	if elapsed := now.Sub(w.periodStart); elapsed >= commitRatePeriod {
 		w.periodStart, w.periodBytes, w.commitRate = now, 0, float64(w.periodBytes)/elapsed.Seconds()
 	}
-	w.periodBytes += oldest.getReplicatedBytes()
+	w.periodBytes += oldest.byteCount
 	return oldest
 }
 
