@@ -10,10 +10,11 @@ up to 3 s late (hang-1286). The leader accepted a summary's match beside the sen
 | The statement counts on a log with a trim or an archived index | Two modes, and members still learn of the change late. |
 | **The statement always counts** | Chosen. The leader already trusts `settled count` for the chain's order, and by P1 an acknowledged append is in the log. |
 
-The member now omits `after` when the chain's position states that the previous append has committed. The leader looks nothing up, and both special cases are gone.
+The leader now looks nothing up when the chain's position states that the previous append has committed, and both special cases are gone.
 
-Our first version also dropped `after` from an idempotent Kafka batch. The leader takes a batch without one for a batch whose sequences may be reused, so [wrong-61](../bugs/wrong-61-wrong-62-leader-refuses-overlaps.md) returned,
-and its case stored a record twice in 10 of 10 runs. The earlier rule had the same fault on a trimmed log. Such a batch now names its producer's epoch, which needs no lookup.
+Our first version had the member omit `after`. That field has a second meaning: a Kafka batch without it claims no sequences. [wrong-61](../bugs/wrong-61-wrong-62-leader-refuses-overlaps.md) therefore returned,
+and its case stored a record twice in 10 of 10 runs. The earlier rule had the same fault on a trimmed log. 74bbe388 made such a batch name its producer's epoch instead.
+That was correct, but needed a rule for each interface and feature level, so the one rule moved to the leader.
 
 **Cost.** `after` no longer notices that at least three voters went back to old disks under a producer whose connection to its gateway lasted. P1 does not cover that.
 A Go client still compares its last append with the log on each new connection, and a restored or forked cluster has another ID.

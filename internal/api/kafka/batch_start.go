@@ -194,7 +194,10 @@ func (c *connection) startAppend(ctx context.Context, produce *pendingProduce, p
 		return err
 	}
 	position.SkipsConflict = pending.plan.IsSplit
-	c.selectPredecessor(&request, position, pending)
+	// The leader refuses an earlier epoch, which these request IDs do not show.
+	if pending.plan.IsSplit && pending.run.IsIdempotent() && c.Store.GetFeatureLevel() >= wire.FeatureLevel4 {
+		request.After = pending.run.IDPrefix
+	}
 	startTime, timeout := produce.received.arrivalTime, getAppendTimeout(c.unansweredBytes.Load(), produce.body.timeout)
 	if usesSplitWindow {
 		startTime = time.Now()
@@ -212,17 +215,6 @@ func (c *connection) startAppend(ctx context.Context, produce *pendingProduce, p
 		c.releaseAppend(charge)
 	})
 	return nil
-}
-
-// selectPredecessor spares the leader the lookup of a settled predecessor. An idempotent producer's append then names its epoch instead,
-// because the leader checks the sequences only of a batch with an After. The request IDs of a split batch do not show their epoch either.
-func (c *connection) selectPredecessor(request *event.Append, position chain.Position, pending *pendingBatch) {
-	if !pending.run.IsIdempotent() {
-		chain.OmitSettledPredecessor(request, position)
-	} else if c.Store.GetFeatureLevel() >= wire.FeatureLevel4 && (pending.plan.IsSplit || request.After != "") {
-		chain.OmitSettledPredecessor(request, position)
-		request.After = cmp.Or(request.After, pending.run.IDPrefix)
-	}
 }
 
 // recordFailure keeps the first failure.

@@ -21,6 +21,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
@@ -251,26 +252,34 @@ func FuzzDecodeProduce(f *testing.F) {
 	})
 }
 
+// chainRecorder passes each append on, and reports it with its position.
+type chainRecorder struct {
+	service.Appender
+	requests chan chain.Request
+}
+
+func (r chainRecorder) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	r.requests <- chain.Request{Append: request, Position: position}
+	r.Append(request, deadline, callback)
+}
+
 func TestProducerContinuesAfterATrimOfItsLastBatch(t *testing.T) {
 	const startOffset = 7
 	log := servicetest.NewLog()
-	config, afterIDs := newConfig(log), make(chan string, 3)
+	config, requests := newConfig(log), make(chan chain.Request, 3)
 	config.Backend.GetLogStart = func() event.LogPosition { return event.LogPosition{EndOffset: startOffset} }
-	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
-		afterIDs <- request.After
-		log.Append(request, deadline, callback)
-	})
+	config.Backend.Appender = chainRecorder{log, requests}
 	conn := dialNewServer(t, config)
 	result := conn.roundTrip(testBatch{sequence: 5}.buildRequest("a")).(*kmsg.ProduceResponse).Topics[0].Partitions[0]
-	if requireCode(t, result.ErrorCode, kerr.UnknownProducerID); result.LogStartOffset != startOffset || <-afterIDs == "" {
+	requireCode(t, result.ErrorCode, kerr.UnknownProducerID)
+	if refused := <-requests; result.LogStartOffset != startOffset || refused.Append.After == "" || refused.Position.FollowsCommitted() {
 		t.Fatalf("the refusal has the start offset %d, expected %d after a check of the predecessor", result.LogStartOffset, startOffset)
 	}
 	for sequence := range int32(2) {
 		conn.sendBatch(testBatch{epoch: 1, sequence: sequence}, "a").expectOffset(int64(sequence))
-		// The leader checks no sequences of a later batch without an After.
-		after := <-afterIDs
-		if _, isEpoch := event.ParseKafkaEpoch(after); sequence == 0 && after != "" || sequence > 0 && !isEpoch {
-			t.Fatalf("batch %d has the After %q, expected no ID that a trim may have removed, and the epoch from batch 1 on", sequence, after)
+		// Without `after`, a later batch would claim no sequences. Without the statement, it would depend on a trimmed request ID.
+		if sent, isLater := <-requests, sequence > 0; (sent.Append.After != "") != isLater || sent.Position.FollowsCommitted() != isLater {
+			t.Fatalf("batch %d has after %q at %+v, expected a committed predecessor only for the second", sequence, sent.Append.After, sent.Position)
 		}
 	}
 }

@@ -64,7 +64,6 @@ func (c *connection) collectAppend(frame transport.Frame) {
 		return
 	}
 	request.Append.ConnectionID = c.id
-	chain.OmitSettledPredecessor(&request.Append, request.ChainPosition)
 	var memory *recycle.Buffer
 	if !chain.DetachIfDependent(&request.Append, request.ChainPosition) {
 		memory = c.conn.RetainFrame()

@@ -63,8 +63,7 @@ func ParseKafkaSequences[Text string | []byte](requestID Text, eventCount int) (
 }
 
 // ParseKafkaEpoch accepts such a request ID without its LAST_SEQUENCE, and returns the empty range at the start of that epoch.
-// From feature level 4 it is the Append.After of a record whose own request ID names no producer, and of a batch whose predecessor has committed.
-// It then names no predecessor.
+// From feature level 4 it is the Append.After of a record whose own request ID names no producer. It then names no predecessor.
 func ParseKafkaEpoch(after string) (_ KafkaSequences, isEpoch bool) {
 	fields, hasPrefix := strings.CutPrefix(after, KafkaBatchIDPrefix)
 	if !hasPrefix || !strings.HasSuffix(fields, "/") {

@@ -6,10 +6,15 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
 // submitKafkaBatch submits the sequences from first up to, and excluding, end. producer is the middle of the request ID.
 func (h *harness) submitKafkaBatch(producer string, first, end int) *call {
+	return h.submitKafkaBatchAt(chain.Position{}, producer, first, end)
+}
+
+func (h *harness) submitKafkaBatchAt(position chain.Position, producer string, first, end int) *call {
 	formatID := func(end int) string { return fmt.Sprint(event.KafkaBatchIDPrefix, producer, "/", end-1) }
 	after := ""
 	if first > 0 {
@@ -19,9 +24,24 @@ func (h *harness) submitKafkaBatch(producer string, first, end int) *call {
 	if err != nil {
 		h.t.Fatalf("%v", err)
 	}
-	submitted := h.submitCall(h.prepareCall(request, testTimeout))
+	prepared := h.prepareCall(request, testTimeout)
+	prepared.request.ChainPosition = position
+	h.submitCall(prepared)
 	h.finishLookups()
-	return submitted
+	return prepared
+}
+
+// The predecessor is not in the log, as after a trim.
+func TestKafkaBatchAfterAnAcknowledgedOneNeedsNoLookupAndClaimsItsSequences(t *testing.T) {
+	h := newHarness(t, GetDefaultLimits())
+	position := chain.Position{ChainID: 1, Sequence: 1, SettledCount: 1}
+	stored := h.submitKafkaBatchAt(position, "7/0", 1, 11)
+	h.commitAll()
+	if stored.err != nil || stored.receipt.Count != 10 {
+		t.Fatalf("the batch got %+v and %v, expected a receipt for 10 events", stored.receipt, stored.err)
+	}
+	position.ChainID++
+	h.requireError(problem.RequestIDConflict, h.submitKafkaBatchAt(position, "7/0", 1, 2))
 }
 
 func TestKafkaBatchThatOverlapsAnotherOfTheTermIsRefused(t *testing.T) {

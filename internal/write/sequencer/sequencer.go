@@ -176,7 +176,7 @@ func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idS
 	state.referenceCount++
 	state.attemptCount++
 	state.hasHadAttempt = true
-	if after := request.Append.After; after != "" && !isKafkaEpoch(after) {
+	if after := request.Append.After; after != "" && !isKafkaEpoch(after) && !request.ChainPosition.FollowsCommitted() {
 		admitted.predecessor = s.acquireID(after, s.ids.states.hashRequestID(after), 0)
 		s.lookups.addIfUnresolved(admitted.predecessor, request.ChainPosition.ChainID)
 	}

@@ -1,21 +1,16 @@
 package chain
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/quorlog/quorlog/internal/base/event"
-)
-
-func TestOnlyASettledPredecessorIsOmitted(t *testing.T) {
-	for position, expectedAfter := range map[Position]string{
-		{}:           "previous",
-		{ChainID: 1}: "previous",
-		{ChainID: 1, Sequence: 2, SettledCount: 1}: "previous",
-		{ChainID: 1, Sequence: 2, SettledCount: 2}: "",
+func TestOnlyASettledPredecessorCountsAsCommitted(t *testing.T) {
+	for position, expected := range map[Position]bool{
+		{}:           false,
+		{ChainID: 1}: false,
+		{ChainID: 1, Sequence: 2, SettledCount: 1}: false,
+		{ChainID: 1, Sequence: 2, SettledCount: 2}: true,
 	} {
-		request := event.Append{After: "previous"}
-		if OmitSettledPredecessor(&request, position); request.After != expectedAfter {
-			t.Errorf("at %+v, after is %q, expected %q", position, request.After, expectedAfter)
+		if actual := position.FollowsCommitted(); actual != expected {
+			t.Errorf("FollowsCommitted at %+v is %t, expected %t", position, actual, expected)
 		}
 	}
 }
