@@ -14,13 +14,20 @@ func (c *Conn) IsLocal() bool {
 }
 
 // GetSegmentCounts returns how many segments with data the kernel has sent, and how many of them were
-// retransmissions that the peer has not reported as duplicates. Both are 0 for a closed connection.
+// retransmissions that the peer has not reported as duplicates, on all streams. Both are 0 for a closed connection.
 func (c *Conn) GetSegmentCounts() (sentCount, lostCount uint32) {
 	_ = c.raw.Control(func(descriptor uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			sentCount, lostCount = info.Data_segs_out, info.Total_retrans-info.Dsack_dups
 		}
 	})
+	for _, stripe := range c.stripes.listStripes() {
+		stripeSentCount, stripeLostCount := stripe.GetSegmentCounts()
+		if sentCount == 0 || stripeSentCount == 0 {
+			return 0, 0 // A partial sum would be lower than the previous result.
+		}
+		sentCount, lostCount = sentCount+stripeSentCount, lostCount+stripeLostCount
+	}
 	return sentCount, lostCount
 }
 

@@ -102,6 +102,21 @@ func TestUnreadBytesAreThoseOfTheNextStream(t *testing.T) {
 	}
 }
 
+func TestSegmentCountsIncludeTheStripes(t *testing.T) {
+	dialed, accepted := dialStriped(t)
+	exchangeFrame := func(payloadBytes int) (sentCount uint32) {
+		requireError(t, dialed.Send(1, make([]byte, payloadBytes)), nil)
+		_, err := accepted.Receive()
+		requireError(t, err, nil)
+		sentCount, _ = dialed.GetSegmentCounts()
+		return sentCount
+	}
+	exchangeFrame(stripeTurnBytes)
+	if before, after := exchangeFrame(1), exchangeFrame(1); after <= before {
+		t.Fatalf("the count of sent segments went from %d to %d with a frame on a stripe, expected a rise", before, after)
+	}
+}
+
 func TestOnlyABusyConnectionDialsStripes(t *testing.T) {
 	dialed, _ := dialStripable(t)
 	stripes := dialed.stripes
