@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -38,6 +39,7 @@ append failed.`,
 	flags.Var(&eventSize, "event-size", "size of every event, such as 4KiB (default a mix of 200 to 4,096 bytes)")
 	flags.StringSliceVar(&config.Topics, "topics", nil, "give each event one of these `NAMES`, the earlier ones more often")
 	flags.IntVar(&config.KeyCount, "keys", 0, "give each event one of `N` keys parcel-0, parcel-1 and so on, with a Zipf distribution")
+	flags.IntVar(&config.ConditionalPercent, "conditional-percent", 0, "make `N`% of the appends start a new key of the versioned topic "+loadgen.ConditionalTopic+", which is created")
 	flags.BoolVar(&config.ConnectsUnderLoad, "connect-under-load", false, "start the load before the producers have connected, as in a reconnect storm")
 	flags.BoolVar(&config.SkipsRetries, "no-retry", false, "fail an append after one attempt, so that an overloaded cluster is offered exactly --rate")
 	flags.StringVar(&config.MemberHost, "member-host", "", "use only the gateways and followers that advertise `HOST`, to run one instance on each host")
@@ -64,6 +66,11 @@ append failed.`,
 		if config.Servers, err = connection.listServers(service.RoleVoter); err != nil {
 			return err
 		}
+		if config.ConditionalPercent > 0 {
+			if err := createConditionalTopic(command.Context(), connection); err != nil {
+				return err
+			}
+		}
 		config.EventBytes, config.Timeout, config.Progress = int(eventSize.byteSize), connection.timeout, command.ErrOrStderr()
 		loadgen.LimitThreads(config.Rate)
 		result, err := loadgen.Run(command.Context(), config)
@@ -80,6 +87,16 @@ append failed.`,
 		}
 	}
 	return command
+}
+
+func createConditionalTopic(ctx context.Context, connection *connectionFlags) error {
+	cluster, err := connection.newClient(service.RoleVoter)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	_, err = cluster.CreateVersionedTopic(ctx, loadgen.ConditionalTopic, 1)
+	return err
 }
 
 func printBenchResult(output io.Writer, result loadgen.Result) error {

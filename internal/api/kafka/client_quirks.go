@@ -8,7 +8,7 @@ import (
 )
 
 // quirkSet is the behaviours of a client library that the protocol does not state. Only this file identifies libraries.
-type quirkSet uint16
+type quirkSet uint32
 
 const (
 	// quirkRebuildsRetries means that a retry may have other boundaries and another partition. See sequence_reuse.go.
@@ -47,6 +47,8 @@ const (
 	quirkMarksPatternRequests
 	// quirkMergesFetches means that a consumer delivers the records of both responses if two for one position arrive together. See fetch_merge.go.
 	quirkMergesFetches
+	// quirkRetriesUnsupportedTransaction means that only an authorization error ends the search for a transaction coordinator. The client prints the message.
+	quirkRetriesUnsupportedTransaction
 )
 
 func (q quirkSet) has(quirk quirkSet) bool { return q&quirk != 0 }
@@ -96,7 +98,7 @@ var quirkTable = []struct {
 	{"kafkajs", quirkMatchesInternalTopics, func(f *clientFingerprint) bool {
 		return f.isRequest(kmsg.Metadata, kafkaJSMetadataVersion) && f.softwareName == ""
 	}},
-	{"librdkafka, under any name but those of other libraries", quirkMatchesInternalTopics | quirkMarksPatternRequests, func(f *clientFingerprint) bool {
+	{"librdkafka, under any name but those of other libraries", quirkMatchesInternalTopics | quirkMarksPatternRequests | quirkRetriesUnsupportedTransaction, func(f *clientFingerprint) bool {
 		return !slices.Contains([]string{"", franzSoftwareName, javaSoftwareName, kafkaPythonSoftwareName, saramaSoftwareName}, f.softwareName)
 	}},
 	{"kafkajs at its bootstrap server", quirkTakesOnlyBrokers, func(f *clientFingerprint) bool {

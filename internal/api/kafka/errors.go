@@ -2,15 +2,26 @@ package kafkaapi
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
-// errTransaction has the only code that all clients treat as final at the start of a transaction.
-var errTransaction = fmt.Errorf("quorlog has no transactions; remove transactional.id: %w", kerr.TransactionalIDAuthorizationFailed)
+// transactionError has a message without its code's description, which would mislead.
+type transactionError struct{ code *kerr.Error }
+
+func (e transactionError) Unwrap() error { return e.code }
+func (e transactionError) Error() string {
+	return "transactions are unsupported in quorlog; remove transactional.id, and use the header quorlog-expected-version or quorlog-request-id"
+}
+
+func newTransactionError(quirks quirkSet) error {
+	if quirks.has(quirkRetriesUnsupportedTransaction) {
+		return transactionError{kerr.TransactionalIDAuthorizationFailed}
+	}
+	return transactionError{kerr.UnsupportedVersion}
+}
 
 // errorTable translates errors for one family of requests.
 type errorTable struct {

@@ -31,7 +31,7 @@ func (c *connection) serveFindCoordinator(ctx context.Context, received *request
 func (s *server) findCoordinator(ctx context.Context, received *request, coordinatorType int8, groupName string) (broker, error) {
 	const groupCoordinatorType = 0
 	if coordinatorType != groupCoordinatorType {
-		return broker{}, errTransaction
+		return broker{}, newTransactionError(received.quirks)
 	}
 	if err := received.authorizeGroup(groupName); err != nil {
 		return broker{}, err

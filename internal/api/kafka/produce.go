@@ -26,7 +26,7 @@ var errEmptyProduce = errors.New("the Produce has no partitions")
 func (c *connection) serveInitProducerID(_ context.Context, received *request, body *kmsg.InitProducerIDRequest) kmsg.Response {
 	err := received.authorizationError
 	if body.TransactionalID != nil && *body.TransactionalID != "" {
-		err = errTransaction
+		err = newTransactionError(received.quirks)
 	}
 	if err != nil {
 		return &kmsg.InitProducerIDResponse{ErrorCode: received.reportError(producerIDErrors, err), ProducerID: -1, ProducerEpoch: -1}
@@ -141,7 +141,7 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 func (s *server) checkProduce(body *produceRequest) error {
 	switch {
 	case body.transactionalID != "":
-		return errTransaction
+		return newTransactionError(0)
 	case body.acks < -1 || body.acks > 1:
 		return kerr.InvalidRequiredAcks
 	case s.Role == service.RoleFollower:

@@ -197,18 +197,18 @@ func TestUnsupportedProduceRequestsGetTheirErrors(t *testing.T) {
 	log := servicetest.NewLog()
 	conn := dialNewServer(t, newConfig(log))
 	for expected, modify := range map[*kerr.Error]func(body *kmsg.ProduceRequest, batch []byte){
-		kerr.UnknownTopicOrPartition:            func(body *kmsg.ProduceRequest, _ []byte) { body.Topics[0].Topic = "other" },
-		kerr.TransactionalIDAuthorizationFailed: func(body *kmsg.ProduceRequest, _ []byte) { body.TransactionID = new("t") },
-		kerr.InvalidRequiredAcks:                func(body *kmsg.ProduceRequest, _ []byte) { body.Acks = 2 },
-		kerr.UnsupportedForMessageFormat:        func(_ *kmsg.ProduceRequest, batch []byte) { batch[16] = 1 },
-		kerr.CorruptMessage:                     func(_ *kmsg.ProduceRequest, batch []byte) { batch[len(batch)-2]++ },
+		kerr.UnknownTopicOrPartition:     func(body *kmsg.ProduceRequest, _ []byte) { body.Topics[0].Topic = "other" },
+		kerr.UnsupportedVersion:          func(body *kmsg.ProduceRequest, _ []byte) { body.TransactionID = new("t") },
+		kerr.InvalidRequiredAcks:         func(body *kmsg.ProduceRequest, _ []byte) { body.Acks = 2 },
+		kerr.UnsupportedForMessageFormat: func(_ *kmsg.ProduceRequest, batch []byte) { batch[16] = 1 },
+		kerr.CorruptMessage:              func(_ *kmsg.ProduceRequest, batch []byte) { batch[len(batch)-2]++ },
 	} {
 		body := testBatch{}.buildRequest("a")
 		modify(body, body.Topics[0].Partitions[0].Records)
 		conn.sendRequest(body)
 		conn.expectProduceError(expected)
 	}
-	requireCode(t, conn.roundTrip(&kmsg.InitProducerIDRequest{TransactionalID: new("t")}).(*kmsg.InitProducerIDResponse).ErrorCode, kerr.TransactionalIDAuthorizationFailed)
+	requireCode(t, conn.roundTrip(&kmsg.InitProducerIDRequest{TransactionalID: new("t")}).(*kmsg.InitProducerIDResponse).ErrorCode, kerr.UnsupportedVersion)
 	requireValues(t, log)
 }
 

@@ -35,6 +35,9 @@ const (
 	ProtocolClient Protocol = "client"
 )
 
+// ConditionalTopic is the topic of Config.ConditionalPercent.
+const ConditionalTopic = "bench-versioned"
+
 // NoReaders is the value of Config.Readers that starts no tailing reader.
 const NoReaders = -1
 
@@ -72,6 +75,8 @@ type Config struct {
 	ExpectedWriter string
 	// KeyCount, unless 0, gives each append one of the keys parcel-0, parcel-1 and so on. Lower ones are more frequent.
 	KeyCount int
+	// ConditionalPercent of the appends expect version 0 of a new key of ConditionalTopic, which must exist and be versioned.
+	ConditionalPercent int
 	// Timeout bounds the retries of one append, and every other wait for progress.
 	Timeout time.Duration
 	// Seed determines request IDs and contents, and defaults to a random value. Two runs on one
@@ -130,6 +135,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("timeout is %v; use a positive duration", c.Timeout)
 	case c.KeyCount < 0 || c.KeyCount > maxKeyCount:
 		return fmt.Errorf("keys is %d; use 0 to %d", c.KeyCount, maxKeyCount)
+	case c.ConditionalPercent < 0 || c.ConditionalPercent > 100:
+		return fmt.Errorf("conditional percent is %d; use 0 to 100", c.ConditionalPercent)
 	case slices.Contains(c.Topics, event.WholeLogTopic):
 		return fmt.Errorf("topics has %q, which names the whole log; use another name", event.WholeLogTopic)
 	}

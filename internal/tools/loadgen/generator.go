@@ -99,7 +99,7 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	g := &Generator{
 		dialer:    &dialer{credentials: loaded},
 		config:    config,
-		workload:  workload{seed: config.Seed, payload: config.Payload, eventBytes: config.EventBytes, topics: config.Topics, newTopicPeriod: config.NewTopicPeriod, keyCount: config.KeyCount, hasMultipleEvents: config.IsMixed && config.Protocol != ProtocolHTTP},
+		workload:  workload{seed: config.Seed, payload: config.Payload, eventBytes: config.EventBytes, topics: config.Topics, newTopicPeriod: config.NewTopicPeriod, keyCount: config.KeyCount, conditionalPercent: config.ConditionalPercent, hasMultipleEvents: config.IsMixed && config.Protocol != ProtocolHTTP},
 		protocol:  newNativeProtocol(config.getAttemptTimeout()),
 		dialSlots: make(chan struct{}, maxConcurrentDials),
 	}

@@ -73,6 +73,9 @@ func appendQuery(target []byte, sent *event.Event) []byte {
 	if sent.Key != nil {
 		target = append(append(append(target, separator), "key="...), sent.Key...)
 	}
+	if sent.Version > 0 {
+		target = strconv.AppendUint(append(target, "&expected_version="...), sent.Version-1, 10)
+	}
 	return target
 }
 

@@ -149,6 +149,6 @@ func (v *eventVerifier) verifyRecord(record *event.Record) checker.StoredEvent {
 }
 
 func areEventsEqual(a, b event.Event) bool {
-	return bytes.Equal(a.Data, b.Data) && bytes.Equal(a.Key, b.Key) && (a.Key == nil) == (b.Key == nil) && a.Topic == b.Topic &&
+	return bytes.Equal(a.Data, b.Data) && bytes.Equal(a.Key, b.Key) && (a.Key == nil) == (b.Key == nil) && a.Topic == b.Topic && a.Version == b.Version &&
 		slices.EqualFunc(a.Headers, b.Headers, func(a, b event.Header) bool { return a.Name == b.Name && bytes.Equal(a.Value, b.Value) })
 }

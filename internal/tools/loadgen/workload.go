@@ -39,9 +39,10 @@ type workload struct {
 	// eventBytes, unless 0, replaces the standard size mix.
 	eventBytes        int
 	hasMultipleEvents bool
-	// topics, newTopicPeriod and keyCount are as in Config.
+	// The other fields are as in Config.
 	topics                   []string
 	newTopicPeriod, keyCount int
+	conditionalPercent       int
 }
 
 // The domains of deriveValue.
@@ -51,6 +52,7 @@ const (
 	domainContent
 	domainKey
 	domainTopic
+	domainCondition
 )
 
 func (w *workload) deriveValue(domain, input uint64) uint64 {
@@ -107,6 +109,7 @@ func (w *workload) generateEvents(number checker.AppendNumber, buffer *eventBuff
 		generated := event.Event{Data: buffer.data[start:], Topic: w.selectTopic(number, index)}
 		if index == 0 {
 			generated.Key = w.generateKey(number, buffer)
+			w.addCondition(number, &generated, buffer)
 		} else {
 			generated.Key = generated.Data[12:24]
 			generated.Headers = []event.Header{{Name: "trace", Value: generated.Data[24:32]}}
@@ -139,6 +142,18 @@ func (w *workload) generateKey(number checker.AppendNumber, buffer *eventBuffer)
 	rank := drawRank(w.deriveValue(domainKey, uint64(number)), w.keyCount)
 	buffer.key = strconv.AppendInt(append(buffer.key[:0], "parcel-"...), int64(rank), 10)
 	return buffer.key
+}
+
+// addCondition makes conditionalPercent of the appends start a key of ConditionalTopic. An open loop
+// cannot continue a key, because the previous version may still be in flight.
+func (w *workload) addCondition(number checker.AppendNumber, generated *event.Event, buffer *eventBuffer) {
+	if w.conditionalPercent == 0 {
+		return
+	}
+	if value := w.deriveValue(domainCondition, uint64(number)); value%100 < uint64(w.conditionalPercent) {
+		buffer.key = strconv.AppendUint(append(buffer.key[:0], "payment-"...), value, 36)
+		generated.Topic, generated.Key, generated.Version = ConditionalTopic, buffer.key, 1
+	}
 }
 
 func (w *workload) drawSize(random *splitMix) int {
