@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 //	CLUSTER_ID/index/VERSION-TIME-RANDOM/checkpoint                  a Checkpoint
 //	CLUSTER_ID/index/VERSION-TIME-RANDOM/state                       a snapshot of the replicated state
 //	CLUSTER_ID/index/VERSION-TIME-RANDOM/{entries,summary}-NUMBER    a run of the index
+//	CLUSTER_ID/index/VERSION-TIME-RANDOM/versions-ID-NUMBER          a part of a run of key versions, which this or a later state names
 //
 // VERSION is that of CheckpointKey when the directory was written. Only the next write of that key can add it to a checkpoint.
 // TIME is the writer's, in seconds since 1970.
@@ -97,6 +99,8 @@ type Checkpoint struct {
 	// trimmed is logstate.Trim.Last of the state.
 	trimmed event.LogPosition
 	state   stateObject
+	// versionDirectories have the runs that the state names.
+	versionDirectories []string
 }
 
 type stateObject struct {
@@ -112,12 +116,13 @@ func (c Checkpoint) GetReference() CheckpointReference {
 
 // listDirectories returns the key prefixes of all objects of c.
 func (c Checkpoint) listDirectories() []string {
-	return append(c.Index.ListDirectories(), path.Dir(c.key), path.Dir(c.state.key))
+	return slices.Concat(c.Index.ListDirectories(), c.versionDirectories, []string{path.Dir(c.key), path.Dir(c.state.key)})
 }
 
 // encode returns the payload of a checksummed file:
 //
-//	version u8 | end log position | log bytes uvarint | trimmed log position | state key bytes | size uvarint | XXH3 u64 | dedup.ArchivedIndex
+//	version u8 | end log position | log bytes uvarint | trimmed log position | state key bytes | size uvarint | XXH3 u64 | dedup.ArchivedIndex |
+//	version directory bytes...
 func (c Checkpoint) encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{checkpointVersion}}
 	c.End.Encode(&encoder)
@@ -127,6 +132,9 @@ func (c Checkpoint) encode() []byte {
 	encoder.PutUvarint(uint64(c.state.size))
 	encoder.PutUint64(c.state.hash)
 	c.Index.Encode(&encoder)
+	for _, directory := range c.versionDirectories {
+		encoder.PutString(directory)
+	}
 	return encoder.Buffer
 }
 
@@ -137,6 +145,9 @@ func decodeCheckpoint(key string, payload []byte) (Checkpoint, error) {
 		key: key, End: event.DecodeLogPosition(decoder), logBytes: int64(decoder.ReadUvarint()), trimmed: event.DecodeLogPosition(decoder),
 		state: stateObject{key: decoder.ReadString(), size: int64(decoder.ReadUvarint()), hash: decoder.ReadUint64()},
 		Index: dedup.DecodeArchivedIndex(decoder),
+	}
+	for decoder.Len() > 0 && decoder.Err() == nil {
+		decoded.versionDirectories = append(decoded.versionDirectories, decoder.ReadString())
 	}
 	if decoded.state.size <= 0 || decoded.state.size > maxStateObjectBytes {
 		decoder.Failf("the state has %d bytes, expected 1 to %d", decoded.state.size, maxStateObjectBytes)
@@ -166,14 +177,18 @@ func (r *Reader) ReadState(ctx context.Context, checkpoint Checkpoint) (*logstat
 	if xxh3.Hash(snapshot) != checkpoint.state.hash {
 		return nil, newDamageError(checkpoint.state.key, vfs.ErrCorrupt)
 	}
-	return logstate.Decode(snapshot)
+	return logstate.DecodeWithRuns(snapshot, versionStore{store: indexStore{reader: r.rangeReader}})
 }
 
 // VerifyCheckpoint reads every object of the checkpoint at key. It wraps ErrDamaged if one is missing or damaged.
 func (r *Reader) VerifyCheckpoint(ctx context.Context, key string) error {
 	checkpoint, err := r.ReadCheckpoint(ctx, key)
+	var machine *logstate.Machine
 	if err == nil {
-		_, err = r.ReadState(ctx, checkpoint)
+		machine, err = r.ReadState(ctx, checkpoint)
+	}
+	if err == nil {
+		err = verifyVersionRuns(ctx, machine.GetVersions().ListRuns()...)
 	}
 	if err == nil {
 		err = checkpoint.Index.Verify(ctx, r.GetIndexReader())
@@ -225,6 +240,13 @@ func (w checkpointWriter) getIndexWriter() dedup.ArchiveWriter {
 func (w checkpointWriter) writeCheckpoint(ctx context.Context, next Checkpoint, machine *logstate.Machine) (_ Checkpoint, err error) {
 	directory := w.newDirectory()
 	if next.key = path.Join(directory, checkpointName); machine != nil {
+		if err := machine.GetVersions().MoveTo(ctx, versionStore{store: w.store, directory: directory}); err != nil {
+			return Checkpoint{}, err
+		}
+		next.versionDirectories = nil
+		for _, run := range machine.GetVersions().ListRuns() {
+			next.versionDirectories = append(next.versionDirectories, run.Location)
+		}
 		snapshot := machine.Encode()
 		next.End, next.trimmed = machine.LogPosition(), machine.GetTrim().Last
 		next.state = stateObject{key: path.Join(directory, "state"), size: int64(len(snapshot)), hash: xxh3.Hash(snapshot)}

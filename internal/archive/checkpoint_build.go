@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
@@ -41,7 +43,11 @@ func (c *Checkpointer) buildCheckpoint(ctx context.Context, record checkpointRec
 	}
 	// A trimmed log cannot be restored without this state, and an idle one gets no new checkpoint.
 	if isScrubDue && current.key != "" {
-		if _, err := c.loadState(ctx, record, current); err != nil {
+		machine, err := c.loadState(ctx, record, current)
+		if err == nil && c.replacement == nil {
+			err = c.scrubVersions(ctx, machine)
+		}
+		if err != nil {
 			return CheckpointReference{}, false, err
 		}
 		c.scrubTime = time.Now()
@@ -114,21 +120,39 @@ func (c *Checkpointer) loadState(ctx context.Context, record checkpointRecord, c
 	case current.key != "":
 		if !c.confirmDamage(ctx, func() bool {
 			machine, err = c.reader.ReadState(ctx, current)
+			if err == nil && keyversion.HasID(machine.GetVersions().ListRuns(), c.suspectVersions.ID) {
+				err = verifyVersionRuns(ctx, c.suspectVersions)
+			}
 			return errors.Is(err, ErrDamaged)
 		}) {
+			if err == nil {
+				c.suspectVersions = keyversion.Run{}
+			}
 			return machine, err
 		}
 	case record.Key == "" && c.hasFirstBatch(ctx):
 		return logstate.NewMachine(event.LogPosition{}), nil
 	}
 	snapshot, _ := c.EncodeState()
-	if machine, err = logstate.Decode(snapshot); err == nil {
+	if machine, err = logstate.DecodeWithRuns(snapshot, c.VersionSource); err == nil {
 		_, err = c.archiver.voter.WriteState(ctx, newUploadRequest())
 	}
 	if err == nil {
 		c.replacement = machine
 	}
 	return machine, err
+}
+
+// scrubVersions reads one of the archived runs of machine, in turn.
+func (c *Checkpointer) scrubVersions(ctx context.Context, machine *logstate.Machine) error {
+	runs := machine.GetVersions().ListRuns()
+	if len(runs) == 0 {
+		return nil
+	}
+	c.scrubCount++
+	scrubbed := runs[c.scrubCount%len(runs)]
+	scrubbed.Source = versionStore{store: c.store}
+	return scrubbed.CopyTo(ctx, io.Discard)
 }
 
 // hasFirstBatch is false for a log that was trimmed before it had an archive.

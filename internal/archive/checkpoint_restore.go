@@ -12,15 +12,15 @@ import (
 
 // FindCheckpoint returns an intact checkpoint of the log of catalog that ends at or before maxEndOffset, and its state. It prefers
 // that of manifest, and then the newest of listing. The state is nil if there is none. Damage can hide that a checkpoint belongs
-// to another history, so the caller must still compare Checkpoint.End with the log.
+// to another history, so the caller must still compare Checkpoint.End with the log. isIntact, unless nil, excludes states whose runs the caller found damaged.
 func (r *Reader) FindCheckpoint(
-	ctx context.Context, catalog Catalog, listing Listing, manifest Manifest, maxEndOffset event.Offset,
+	ctx context.Context, catalog Catalog, listing Listing, manifest Manifest, maxEndOffset event.Offset, isIntact func(*logstate.Machine) bool,
 ) (Checkpoint, *logstate.Machine, error) {
 	keys := slices.Sorted(slices.Values(listing.checkpointKeys))
 	if manifest.Checkpoint.Key != "" {
 		keys = append(keys, manifest.Checkpoint.Key)
 	}
-	return r.findCheckpoint(ctx, keys, func(checkpoint Checkpoint) (bool, error) {
+	return r.findCheckpoint(ctx, keys, isIntact, func(checkpoint Checkpoint) (bool, error) {
 		if checkpoint.End.EndOffset > maxEndOffset {
 			return false, nil
 		}
@@ -29,7 +29,7 @@ func (r *Reader) FindCheckpoint(
 }
 
 // findCheckpoint returns the last intact checkpoint among keys for which isSuitable is true.
-func (r *Reader) findCheckpoint(ctx context.Context, keys []string, isSuitable func(Checkpoint) (bool, error)) (Checkpoint, *logstate.Machine, error) {
+func (r *Reader) findCheckpoint(ctx context.Context, keys []string, isIntact func(*logstate.Machine) bool, isSuitable func(Checkpoint) (bool, error)) (Checkpoint, *logstate.Machine, error) {
 	for _, key := range slices.Backward(keys) {
 		checkpoint, err := retryRead(ctx, func() (Checkpoint, error) { return r.ReadCheckpoint(ctx, key) })
 		isUsable := err == nil
@@ -38,7 +38,7 @@ func (r *Reader) findCheckpoint(ctx context.Context, keys []string, isSuitable f
 		}
 		if isUsable {
 			var machine *logstate.Machine
-			if machine, err = retryRead(ctx, func() (*logstate.Machine, error) { return r.ReadState(ctx, checkpoint) }); err == nil {
+			if machine, err = retryRead(ctx, func() (*logstate.Machine, error) { return r.ReadState(ctx, checkpoint) }); err == nil && (isIntact == nil || isIntact(machine)) {
 				return checkpoint, machine, nil
 			}
 		}
@@ -61,7 +61,7 @@ func (r *Reader) FindOldestCheckpoint(ctx context.Context, listing Listing, minE
 
 // ReadListedState returns the replicated state of the newest intact checkpoint of listing, or nil.
 func (r *Reader) ReadListedState(ctx context.Context, listing Listing) (*logstate.Machine, error) {
-	_, machine, err := r.findCheckpoint(ctx, slices.Sorted(slices.Values(listing.checkpointKeys)), func(Checkpoint) (bool, error) { return true, nil })
+	_, machine, err := r.findCheckpoint(ctx, slices.Sorted(slices.Values(listing.checkpointKeys)), nil, func(Checkpoint) (bool, error) { return true, nil })
 	return machine, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
@@ -29,6 +30,8 @@ type CheckpointerConfig struct {
 	Index LocalIndex
 	// EncodeState is logstate.Replica.EncodeSnapshot.
 	EncodeState func() ([]byte, event.LogPosition)
+	// VersionSource is logstate.Replica.GetVersionDirectory.
+	VersionSource keyversion.Source
 	// GetGracePeriod returns how long the objects of a replaced checkpoint stay.
 	GetGracePeriod func() time.Duration
 }
@@ -49,6 +52,9 @@ type Checkpointer struct {
 	suspect     *dedup.ArchivedDamageError
 	replacement *logstate.Machine
 	scrubTime   time.Time
+	// suspectVersions, unless zero, is a run whose damage would make the recorded state lost. scrubCount selects the next to read.
+	suspectVersions keyversion.Run
+	scrubCount      int
 }
 
 // NewCheckpointer returns a Checkpointer.
@@ -145,6 +151,9 @@ func (c *Checkpointer) writeDueCheckpoints(ctx context.Context) error {
 		if cancel(); !isReplaced {
 			if damage, isDamage := errors.AsType[*dedup.ArchivedDamageError](err); isDamage {
 				c.suspect = damage
+			}
+			if run, isDamaged := FindVersionDamage(err); isDamaged {
+				c.suspectVersions, c.scrubTime = run, time.Time{}
 			}
 			return err
 		}

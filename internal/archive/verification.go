@@ -92,7 +92,7 @@ func (r *Reader) selectCluster(ctx context.Context, clusterID event.ClusterID) (
 
 // verifyNewestCheckpoint also requires that a restore from that checkpoint needs no deleted object.
 func (r *Reader) verifyNewestCheckpoint(ctx context.Context, catalog Catalog, listing Listing, manifest Manifest, result *Verification) error {
-	checkpoint, state, err := r.FindCheckpoint(ctx, catalog, listing, manifest, catalog.GetLast().End.EndOffset)
+	checkpoint, state, err := r.FindCheckpoint(ctx, catalog, listing, manifest, catalog.GetLast().End.EndOffset, nil)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -65,7 +66,8 @@ func DecodeCheckpoint(payload []byte) (Checkpoint, error) {
 	decoded := Checkpoint{ClusterID: event.DecodeClusterID(decoder), SourceName: decoder.ReadString(), Base: event.DecodeLogPosition(decoder)}
 	for count := decoder.ReadCount(); len(decoded.Files) < count && decoder.Err() == nil; {
 		file := CheckpointFile{Path: decoder.ReadString(), ContentID: decoder.ReadUint64(), Size: int64(decoder.ReadUvarint())}
-		isKnown := file.Path == logstate.CheckpointFileName || filepath.Dir(filepath.Clean(file.Path)) == dedup.DirectoryName
+		_, isVersionRun := keyversion.ParseFileName(file.Path)
+		isKnown := isVersionRun || file.Path == logstate.CheckpointFileName || filepath.Dir(filepath.Clean(file.Path)) == dedup.DirectoryName
 		if !isKnown || file.Size <= 0 {
 			decoder.Failf("%.100q of %d bytes is not a file of a checkpoint", file.Path, file.Size)
 		}
@@ -95,10 +97,23 @@ func (s *Store) OpenCheckpoint(clusterID event.ClusterID) (*CheckpointSource, er
 	return source, nil
 }
 
+// addStateFile adds the runs of key versions first, because files are installed in order.
 func (s *Store) addStateFile(source *CheckpointSource) error {
 	payload, err := vfs.ReadChecksummedFile(s.config.FS, s.getPath(logstate.CheckpointFileName))
+	if err != nil {
+		return err
+	}
+	machine, err := logstate.DecodeCheckpoint(payload, keyversion.Directory{}, source.ClusterID)
+	if err != nil {
+		return err
+	}
+	for _, run := range machine.GetVersions().ListRuns() {
+		name := keyversion.GetFileName(run.ID)
+		source.openers = append(source.openers, func() (io.ReaderAt, error) { return s.config.FS.Open(s.getPath(name)) })
+		source.Files = append(source.Files, CheckpointFile{Path: name, ContentID: run.ID, Size: run.CountBytes()})
+	}
 	source.addContents(logstate.CheckpointFileName, vfs.EncodeChecksummed(payload))
-	return err
+	return nil
 }
 
 // addIndexFiles adds the manifest last, because files are installed in order.

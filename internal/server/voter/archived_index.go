@@ -23,7 +23,7 @@ func (t *tieredLog) newIndexReader() dedup.ObjectReader {
 func (t *tieredLog) openCheckpointer() {
 	if c := t.consensus; t.archiver != nil {
 		t.checkpointer = t.archiver.NewCheckpointer(archive.CheckpointerConfig{
-			Index: c.pipeline, EncodeState: c.state.EncodeSnapshot,
+			Index: c.pipeline, EncodeState: c.state.EncodeSnapshot, VersionSource: c.state.GetVersionDirectory(),
 			GetGracePeriod: func() time.Duration {
 				return setting.ParsePeriod(setting.GetLocalValue(c.state, setting.TrimGracePeriod))
 			},

@@ -1,4 +1,5 @@
-// Package keyversion is the exact table from the keys of a versioned topic to their newest events.
+// Package keyversion is the exact map from the keys of versioned topics to their newest events. Recent changes are
+// in Tables in memory, and the others in immutable Runs, so its memory does not depend on the number of keys.
 package keyversion
 
 import (
@@ -19,13 +20,32 @@ const (
 	chunkBytes = 1 << 20
 )
 
-// GetRecordBytes returns what a key adds to Table.CountBytes.
-func GetRecordBytes(key string) int { return keyField + len(key) }
+// JoinKey returns the key under which a Store has a topic's key. No topic has a zero byte.
+func JoinKey(topic, key string) string { return topic + "\x00" + key }
+
+// maxRecordBytes exceeds the record of any valid topic and key, and fits a page.
+const maxRecordBytes = 1 << 10
+
+// cutRecord returns nil unless records starts with a whole record.
+func cutRecord(records []byte) (record, rest []byte) {
+	if len(records) < keyField {
+		return nil, nil
+	}
+	length := keyField + int(binary.LittleEndian.Uint16(records[keyLengthField:]))
+	if length > min(len(records), maxRecordBytes) {
+		return nil, nil
+	}
+	return records[:length], records[length:]
+}
+
+func getKeyVersion(record []byte) service.KeyVersion {
+	return service.KeyVersion{Version: binary.LittleEndian.Uint64(record), Offset: event.Offset(binary.LittleEndian.Uint64(record[offsetField:]))}
+}
 
 // Table holds no pointer for a key, so the garbage collector's work does not depend on its size.
 // Keys are never removed. It is not safe for concurrent use.
 type Table struct {
-	// chunks has the records in the order of the keys' first events, which is the same on all voters.
+	// chunks has the records in the order of the keys' first events.
 	chunks    [][]byte
 	byteCount int
 	// locations maps a key's hash to its record. A key whose hash is taken has the next free integer.
@@ -35,9 +55,6 @@ type Table struct {
 
 // location is a chunk's index times chunkBytes, plus the position of a record in it.
 type location uint32
-
-// MaxBytes keeps every location within its type.
-const MaxBytes = 2 << 30
 
 var seed = maphash.MakeSeed()
 
@@ -69,17 +86,15 @@ func (t *Table) findRecord(key string) (record []byte, hash uint32) {
 	}
 }
 
-// Find returns the zero value for a key without events. t may be nil.
+// Find returns the zero value for an absent key.
 func (t *Table) Find(key string) service.KeyVersion {
-	if t != nil {
-		if record, _ := t.findRecord(key); record != nil {
-			return service.KeyVersion{Version: binary.LittleEndian.Uint64(record), Offset: event.Offset(binary.LittleEndian.Uint64(record[offsetField:]))}
-		}
+	if record, _ := t.findRecord(key); record != nil {
+		return getKeyVersion(record)
 	}
 	return service.KeyVersion{}
 }
 
-// Set copies key, which has at most event.MaxVersionedKeyBytes.
+// Set copies key, which is from JoinKey.
 func (t *Table) Set(key string, newest service.KeyVersion) {
 	record, hash := t.findRecord(key)
 	if record == nil {
@@ -90,13 +105,13 @@ func (t *Table) Set(key string, newest service.KeyVersion) {
 }
 
 func (t *Table) addRecord(key string, hash uint32) []byte {
-	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1])+GetRecordBytes(key) > chunkBytes {
+	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1])+keyField+len(key) > chunkBytes {
 		t.chunks = append(t.chunks, make([]byte, 0, min(t.byteCount, chunkBytes)))
 	}
 	chunk := &t.chunks[len(t.chunks)-1]
 	start := len(*chunk)
 	*chunk = append(binary.LittleEndian.AppendUint16(append(*chunk, make([]byte, keyLengthField)...), uint16(len(key))), key...)
-	t.locations[hash], t.byteCount = location((len(t.chunks)-1)*chunkBytes+start), t.byteCount+GetRecordBytes(key)
+	t.locations[hash], t.byteCount = location((len(t.chunks)-1)*chunkBytes+start), t.byteCount+keyField+len(key)
 	return (*chunk)[start:]
 }
 
@@ -114,7 +129,7 @@ func (t *Table) Encode(encoder *wire.Encoder) {
 func DecodeTable(decoder *wire.Decoder) *Table {
 	table := NewTable()
 	for records := decoder.ReadBytes(); len(records) > 0; {
-		if len(records) < keyField || len(records) < keyField+int(binary.LittleEndian.Uint16(records[keyLengthField:])) {
+		if record, _ := cutRecord(records); record == nil {
 			decoder.Failf("the key versions end with a partial record of %d bytes", len(records))
 			break
 		}

@@ -1,25 +1,37 @@
 package logstate
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 // CheckpointFileName is the checkpoint's name in a voter's data directory.
 const CheckpointFileName = "logstate"
 
-// WriteCheckpoint atomically replaces the checkpoint with a checksummed file of:
+// WriteCheckpoint copies the runs of key versions that dataDirectory lacks, and then atomically replaces the checkpoint with a checksummed file of:
 //
 //	cluster ID 16 bytes | snapshot, which has the version
 func WriteCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, machine *Machine) error {
-	return writeSnapshot(fileSystem, dataDirectory, clusterID, machine.Encode())
+	directory, runs := keyversion.Directory{FS: fileSystem, Path: dataDirectory}, machine.versions.ListRuns()
+	for _, run := range runs {
+		if _, err := keyversion.CopyRun(context.Background(), run, directory); err != nil {
+			return err
+		}
+	}
+	if err := writeSnapshot(fileSystem, dataDirectory, clusterID, machine.Encode()); err != nil || len(runs) == 0 {
+		return err
+	}
+	return directory.RemoveRuns(func(id uint64) bool { return keyversion.HasID(runs, id) })
 }
 
 func writeSnapshot(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, snapshot []byte) error {
@@ -43,9 +55,24 @@ func ReadCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.Clu
 	} else if err != nil {
 		return nil, err
 	}
+	directory := keyversion.Directory{FS: fileSystem, Path: dataDirectory}
+	machine, err := DecodeCheckpoint(payload, directory, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	for _, run := range machine.versions.ListRuns() {
+		if err := directory.CheckRun(run); err != nil {
+			return nil, err
+		}
+	}
+	return machine, nil
+}
+
+// DecodeCheckpoint takes the payload of CheckpointFileName in directory.
+func DecodeCheckpoint(payload []byte, directory keyversion.Directory, clusterID event.ClusterID) (*Machine, error) {
 	decoder := wire.NewDecoder(payload)
 	storedID := event.DecodeClusterID(decoder)
-	machine, err := Decode(decoder.ReadRaw(decoder.Len()))
+	machine, err := DecodeWithRuns(decoder.ReadRaw(decoder.Len()), directory)
 	// The checkpoint of a restored directory precedes its cluster.
 	if err == nil && storedID != clusterID && !storedID.IsZero() {
 		return nil, fmt.Errorf("the checkpoint belongs to cluster %v and the voter to cluster %v", storedID, clusterID)
@@ -64,7 +91,14 @@ func CheckFormat(fileSystem vfs.FS, dataDirectory string) error {
 
 // Verify calls addDamage if a voter of clusterID would discard the checkpoint in dataDirectory.
 func Verify(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, addDamage func(path, detail string)) {
-	if _, err := ReadCheckpoint(fileSystem, dataDirectory, clusterID); err != nil {
+	machine, err := ReadCheckpoint(fileSystem, dataDirectory, clusterID)
+	if err != nil {
 		addDamage(filepath.Join(dataDirectory, CheckpointFileName), fmt.Sprintf("%v; the voter rebuilds this file", err))
+		return
+	}
+	for _, run := range machine.versions.ListRuns() {
+		if err := run.CopyTo(context.Background(), io.Discard); err != nil {
+			addDamage(filepath.Join(dataDirectory, keyversion.GetFileName(run.ID)), fmt.Sprintf("%v; the voter rebuilds this file", err))
+		}
 	}
 }

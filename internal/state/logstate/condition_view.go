@@ -5,37 +5,35 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/state/keyversion"
 )
 
 // ConditionView is what the conditions of appends read of a Machine. Its fields and IsVersioned describe the batch at AppliedIndex,
 // and the other methods that one or a later one. It is safe for concurrent use, and never waits for the encoding of a snapshot.
 type ConditionView struct {
-	AppliedIndex                  event.Index
-	VersionBytes, MaxVersionBytes int
+	AppliedIndex       event.Index
+	VersionMemoryBytes int
 
-	machine *Machine
-	tables  map[string]*keyversion.Table
+	machine         *Machine
+	versionedTopics map[string]bool
+	hasRuns         bool
 }
 
 // GetConditionView returns the view at LogPosition.
 func (m *Machine) GetConditionView() *ConditionView {
 	return &ConditionView{
-		AppliedIndex: m.logPosition.Index, VersionBytes: m.versions.byteCount, MaxVersionBytes: m.getVersionLimit(), machine: m, tables: m.versions.byTopic,
+		AppliedIndex: m.logPosition.Index, VersionMemoryBytes: m.versions.CountMemoryBytes(), machine: m, versionedTopics: m.versionedTopics, hasRuns: len(m.versions.ListRuns()) > 0,
 	}
 }
 
 // CountVersionedTopics identifies the set of versioned topics, which only grows.
-func (v *ConditionView) CountVersionedTopics() int { return len(v.tables) }
+func (v *ConditionView) CountVersionedTopics() int { return len(v.versionedTopics) }
 
 // IsVersioned takes no lock.
-func (v *ConditionView) IsVersioned(topic string) bool { return v.tables[topic] != nil }
+func (v *ConditionView) IsVersioned(topic string) bool { return v.versionedTopics[topic] }
 
-// GetKeyVersion returns the zero value for a key without events.
-func (v *ConditionView) GetKeyVersion(topic, key string) service.KeyVersion {
-	v.machine.viewMutex.RLock()
-	defer v.machine.viewMutex.RUnlock()
-	return v.tables[topic].Find(key)
+// IsVersionMemoryFull reports whether versioned events must wait for the disk.
+func (v *ConditionView) IsVersionMemoryFull() bool {
+	return v.VersionMemoryBytes >= maxVersionMemoryBytes
 }
 
 func (v *ConditionView) getEntry(key string) (service.StateEntry, bool) {

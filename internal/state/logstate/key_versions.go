@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -15,40 +14,33 @@ import (
 	"github.com/quorlog/quorlog/internal/state/keyversion"
 )
 
-// VersionLimitSetting bounds the keys of all versioned topics, in MiB of keyversion.GetRecordBytes.
-// The leader enforces it, so it does not decide the replicated state.
+// VersionTableSetting is the size in KiB from which the recently changed keys of versioned topics move from memory to a file.
 const (
-	VersionLimitSetting    = "versioned-keys-mib"
-	DefaultVersionLimitMiB = 128
-	MaxVersionLimitMiB     = keyversion.MaxBytes >> 20
+	VersionTableSetting    = "version-table-kib"
+	DefaultVersionTableKiB = 8 << 10
+	MaxVersionTableKiB     = 64 << 10
+	// maxVersionMemoryBytes is reached only if the disk refuses those files, or is too slow.
+	maxVersionMemoryBytes = 4 * MaxVersionTableKiB << 10
 )
 
-// versionTables holds the versions of all keys.
-type versionTables struct {
-	// byTopic has each versioned topic. It is replaced and never modified, so a ConditionView may read it without a lock.
-	byTopic   map[string]*keyversion.Table
-	byteCount int
-}
-
-// addVersionTable follows the creation of key, and ignores any but that of a versioned topic.
-func (m *Machine) addVersionTable(key string) {
+// addVersionedTopic follows the creation of key, and ignores any but that of a versioned topic.
+func (m *Machine) addVersionedTopic(key string) {
 	if !strings.HasPrefix(key, TopicPrefix) {
 		return
 	}
-	if created, err := DecodeTopic(m.entries[key]); err == nil && created.IsVersioned && m.versions.byTopic[created.Name] == nil {
-		extended := map[string]*keyversion.Table{created.Name: keyversion.NewTable()}
-		maps.Copy(extended, m.versions.byTopic)
-		m.versions.byTopic = extended
+	if created, err := DecodeTopic(m.entries[key]); err == nil && created.IsVersioned {
+		extended := map[string]bool{created.Name: true}
+		maps.Copy(extended, m.versionedTopics)
+		m.versionedTopics = extended
 	}
 }
 
 // applyStateChanges takes what the leader has checked at the batch's position in the log.
 func (m *Machine) applyStateChanges(versions []event.VersionChange, moves []event.CursorMove) {
-	for _, change := range versions {
-		if table := m.versions.byTopic[change.Topic]; table != nil {
-			previousBytes := table.CountBytes()
-			table.Set(change.Key, service.KeyVersion{Version: change.Version, Offset: change.Offset})
-			m.versions.byteCount += table.CountBytes() - previousBytes
+	if len(versions) > 0 {
+		tableBytes := m.getVersionTableBytes()
+		for _, change := range versions {
+			m.versions.Set(keyversion.JoinKey(change.Topic, change.Key), service.KeyVersion{Version: change.Version, Offset: change.Offset}, tableBytes)
 		}
 	}
 	for _, move := range moves {
@@ -60,37 +52,44 @@ func (m *Machine) applyStateChanges(versions []event.VersionChange, moves []even
 	}
 }
 
-func (m *Machine) encodeVersionTables(encoder *wire.Encoder) {
-	const maxLengthBytes = 5
-	encoder.Buffer = slices.Grow(encoder.Buffer, m.versions.byteCount+maxLengthBytes*len(m.versions.byTopic))
-	for _, name := range slices.Sorted(maps.Keys(m.versions.byTopic)) {
-		m.versions.byTopic[name].Encode(encoder)
-	}
-}
-
-// decodeVersionTables follows the decoding of the entries.
-func (m *Machine) decodeVersionTables(decoder *wire.Decoder) {
-	m.versions.byTopic = map[string]*keyversion.Table{}
-	for _, entry := range m.List(TopicPrefix) {
-		if registered, err := DecodeTopic(entry); err == nil && registered.IsVersioned {
-			table := keyversion.DecodeTable(decoder)
-			m.versions.byTopic[registered.Name], m.versions.byteCount = table, m.versions.byteCount+table.CountBytes()
+func (m *Machine) getVersionTableBytes() int {
+	if entry, exists := m.entries[SettingPrefix+VersionTableSetting]; exists {
+		if kibibytes, err := strconv.Atoi(string(entry.Value)); err == nil {
+			return min(kibibytes, MaxVersionTableKiB) << 10
 		}
 	}
+	return DefaultVersionTableKiB << 10
 }
 
-func (m *Machine) getVersionLimit() int {
-	if mebibytes, err := strconv.Atoi(string(m.entries[SettingPrefix+VersionLimitSetting].Value)); err == nil {
-		return min(mebibytes, MaxVersionLimitMiB) << 20
+// encodeVersions writes nothing without a versioned topic.
+func (m *Machine) encodeVersions(encoder *wire.Encoder) {
+	if len(m.versionedTopics) > 0 {
+		m.versions.Encode(encoder)
 	}
-	return DefaultVersionLimitMiB << 20
 }
 
-// ListVersionWarnings describes the limit of versioned keys if it is nearly reached. It does not block.
+// decodeVersions follows the decoding of the entries.
+func (m *Machine) decodeVersions(decoder *wire.Decoder) {
+	m.versionedTopics = map[string]bool{}
+	for _, entry := range m.List(TopicPrefix) {
+		if registered, err := DecodeTopic(entry); err == nil && registered.IsVersioned {
+			m.versionedTopics[registered.Name] = true
+		}
+	}
+	if len(m.versionedTopics) > 0 {
+		m.versions = keyversion.DecodeStore(decoder)
+	}
+}
+
+// GetVersions returns the keys of versioned topics. A snapshot only names their runs, so whoever stores or
+// sends one must do so with those too. No other goroutine may use a ConditionView while the caller modifies the result.
+func (m *Machine) GetVersions() *keyversion.Store { return &m.versions }
+
+// ListVersionWarnings describes keys that stay in memory for lack of a working disk. It does not block.
 func (r *Replica) ListVersionWarnings() []string {
-	if view := r.GetConditionView(); view != nil && 100*view.VersionBytes > warningPercent*view.MaxVersionBytes {
-		return []string{fmt.Sprintf("the keys of versioned topics take %d of %d bytes, and new keys are refused at that limit; raise it with `quorlog config set %s`",
-			view.VersionBytes, view.MaxVersionBytes, VersionLimitSetting)}
+	if view := r.GetConditionView(); view != nil && view.VersionMemoryBytes > maxVersionMemoryBytes/2 {
+		return []string{fmt.Sprintf("%d bytes of versioned keys are not in files yet, and a leader refuses versioned events from %d; check this voter's disk",
+			view.VersionMemoryBytes, maxVersionMemoryBytes)}
 	}
 	return nil
 }
@@ -125,16 +124,29 @@ func (s Server) serveKeyVersion(ctx context.Context, decoder *wire.Decoder) ([]b
 	if err != nil {
 		return nil, err
 	}
-	return s.encodeAtCommit(ctx, commit, func(machine *Machine) []byte {
-		reply := wire.Encoder{Buffer: []byte{}}
-		if table := machine.versions.byTopic[topic]; table != nil {
-			newest := table.Find(key)
-			if newest.Version == 0 {
+	for lookup := (*VersionLookup)(nil); ; {
+		var unresolved *ConditionView
+		reply, err := s.encodeAtCommit(ctx, commit, func(machine *Machine) []byte {
+			reply, view := wire.Encoder{Buffer: []byte{}}, machine.GetConditionView()
+			if !view.IsVersioned(topic) {
+				return reply.Buffer
+			}
+			newest, isKnown := view.FindKeyVersion(topic, key, lookup)
+			if !isKnown {
+				unresolved = view
+			} else if newest.Version == 0 {
 				newest.Offset = machine.logPosition.EndOffset
 			}
 			reply.PutUvarint(newest.Version)
 			reply.PutUvarint(uint64(newest.Offset))
+			return reply.Buffer
+		})
+		if unresolved == nil {
+			return reply, err
 		}
-		return reply.Buffer
-	})
+		lookup = unresolved.newLookup([]string{keyversion.JoinKey(topic, key)})
+		if err := s.Replica.waitForLookup(ctx, lookup); err != nil {
+			return nil, err
+		}
+	}
 }

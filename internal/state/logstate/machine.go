@@ -18,6 +18,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 )
 
 // Machine is the state at one log position of the log. Only its ConditionView is safe for concurrent use.
@@ -41,7 +42,9 @@ type Machine struct {
 	featureLevel wire.FeatureLevel
 	// topicEnds has the names of topics as its keys. It is empty below feature level 4.
 	topicEnds map[string]*topicEnds
-	versions  versionTables
+	// versionedTopics is replaced and never modified, so a ConditionView may read it without a lock.
+	versionedTopics map[string]bool
+	versions        keyversion.Store
 	// trim is the decoded entry of TrimKey.
 	trim Trim
 	// summary is reusable memory for Apply.
@@ -148,7 +151,7 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		m.applyTrim()
 	case !exists:
 		m.startCountingCreated(record.Key)
-		m.addVersionTable(record.Key)
+		m.addVersionedTopic(record.Key)
 	case record.Value == nil && strings.HasPrefix(record.Key, TopicPrefix):
 		delete(m.topicEnds, strings.TrimPrefix(record.Key, TopicPrefix))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
@@ -65,7 +66,9 @@ type Replica struct {
 	// trim is that of machine.
 	trim atomic.Pointer[Trim]
 	// conditionView is that of machine, or nil.
-	conditionView atomic.Pointer[ConditionView]
+	conditionView    atomic.Pointer[ConditionView]
+	lookups          chan *VersionLookup
+	queuedLookupKeys atomic.Int64
 
 	mutex   sync.Mutex
 	machine *Machine
@@ -73,11 +76,14 @@ type Replica struct {
 	cancelRead context.CancelFunc
 	// replayBytes counts what was applied since the last checkpoint.
 	replayBytes int
+	// mergedRunIDs has the results of the latest merges, and fetchedRuns the runs of a snapshot that is not installed. Their files stay.
+	mergedRunIDs [keyversion.SizeClassCount]uint64
+	fetchedRuns  []keyversion.Run
 }
 
 // OpenReplica loads the checkpoint. It is derived data, so an unusable one is only logged.
 func OpenReplica(config Config) *Replica {
-	r := &Replica{config: config, cancelRead: func() {}}
+	r := &Replica{config: config, cancelRead: func() {}, lookups: make(chan *VersionLookup, maxQueuedLookups)}
 	var err error
 	if r.machine, err = ReadCheckpoint(config.FS, config.DataDirectory, config.GetClusterID()); err != nil {
 		r.discardStateLocked(err)
@@ -148,8 +154,16 @@ func (r *Replica) Run(ctx context.Context) error {
 			r.followLog(ctx)
 		}
 	})
+	for range lookupWorkerCount {
+		group.Go(func() { r.runLookups(ctx) })
+	}
+	for class := range keyversion.SizeClassCount {
+		group.Go(func() { r.runMerges(ctx, class) })
+	}
+	group.Go(func() { r.runScrub(ctx) })
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, maintenanceInterval) {
 		r.fetchSnapshotIfBehind(ctx)
+		r.flushVersions(ctx)
 		r.writeCheckpointIfDue(r.getCheckpointInterval())
 	}
 	group.Wait()
@@ -227,6 +241,12 @@ func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
 		return
 	}
 	fetched, err := r.config.FetchSnapshot(ctx)
+	if err == nil {
+		r.mutex.Lock()
+		r.fetchedRuns = fetched.versions.ListRuns()
+		r.mutex.Unlock()
+		err = fetched.versions.CopyRuns(ctx, r.GetVersionDirectory())
+	}
 	if err != nil {
 		r.config.Logger.Debug("cannot fetch the leader's replicated state; replaying the log meanwhile", "error", err)
 		return
@@ -234,7 +254,7 @@ func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
 	defer r.changed.Notify()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if fetched.LogPosition().Index > r.machine.LogPosition().Index {
+	if r.fetchedRuns = nil; fetched.LogPosition().Index > r.machine.LogPosition().Index {
 		r.replaceMachineLocked(fetched)
 		r.conditionView.Store(fetched.GetConditionView())
 	}
@@ -243,7 +263,7 @@ func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
 func (r *Replica) getCheckpointInterval() (replayBytes int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return min(max(checkpointReplayBytes, replayBytesPerStateByte*r.machine.versions.byteCount), maxCheckpointInterval)
+	return min(max(checkpointReplayBytes, replayBytesPerStateByte*r.machine.versions.CountMemoryBytes()), maxCheckpointInterval)
 }
 
 func (r *Replica) writeCheckpointIfDue(minReplayBytes int) {
@@ -254,10 +274,15 @@ func (r *Replica) writeCheckpointIfDue(minReplayBytes int) {
 	if replayBytes < minReplayBytes || clusterID.IsZero() {
 		return
 	}
-	snapshot, _ := r.EncodeSnapshot()
+	r.mutex.Lock()
+	snapshot, runs := r.machine.Encode(), r.machine.versions.ListRuns()
+	r.mutex.Unlock()
 	if err := writeSnapshot(r.config.FS, r.config.DataDirectory, clusterID, snapshot); err != nil {
 		r.config.Logger.Warn("cannot write the checkpoint of the replicated state", "error", err)
 		return
+	}
+	if err := r.removeUnusedRuns(runs); err != nil {
+		r.config.Logger.Warn("cannot remove replaced files of key versions", "error", err)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -31,6 +31,8 @@ import (
 //	                                        empty (feature level 4)
 //	operationGetKeyVersion u8 | topic bytes | key bytes
 //	                                        version uvarint | offset uvarint, or empty unless the topic is versioned (feature level 4)
+//	operationReadRun u8 | keyversion.Run | byte offset uvarint
+//	                                        the result of Run.ReadChunk (feature level 4)
 const (
 	operationWrite uint8 = iota + 1
 	operationGet
@@ -44,6 +46,7 @@ const (
 	operationListMedium
 	operationReserve
 	operationGetKeyVersion
+	operationReadRun
 )
 
 // listOperations has the operation for each budget.ListClass.MaxListBytes.
@@ -68,6 +71,8 @@ func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
 	switch decoder := wire.NewDecoder(request); decoder.ReadUint8() {
 	case operationSnapshotPart:
 		return s.Replica.snapshotSource.servePart(decoder)
+	case operationReadRun:
+		return s.Replica.serveRunChunk(ctx, decoder)
 	case operationGetKeyVersion:
 		return s.serveKeyVersion(ctx, decoder)
 	case operationReserve:

@@ -4,14 +4,15 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 )
 
-// Encode returns a snapshot, which is the same on all voters for one log position. It has no checksum.
+// Encode returns a snapshot, which is the same on all voters for one log position, except for its keyversion.Store. It has no checksum.
 // Its version is the feature level, so a voter whose binary is too old for that refuses to start.
 //
 //	version u8 | log position | 256 deletion indexes uvarint | entries | evicted index uvarint |
 //	result count uvarint | (nonce u64, verdict u8, index uvarint)... in log order | topic ends..., from level 4 |
-//	keyversion.Table... for each versioned topic, sorted by name
+//	keyversion.Store, if a topic is versioned
 func (m *Machine) Encode() []byte {
 	var encoder wire.Encoder
 	encoder.PutUint8(uint8(m.featureLevel))
@@ -29,11 +30,20 @@ func (m *Machine) Encode() []byte {
 		encoder.PutUvarint(uint64(stored.index))
 	}
 	m.encodeAllTopicEnds(&encoder)
-	m.encodeVersionTables(&encoder)
+	m.encodeVersions(&encoder)
 	return encoder.Buffer
 }
 
-// Decode reads what Machine.Encode wrote.
+// DecodeWithRuns is Decode for a snapshot whose runs of key versions are in source.
+func DecodeWithRuns(snapshot []byte, source keyversion.Source) (*Machine, error) {
+	machine, err := Decode(snapshot)
+	if err == nil {
+		machine.versions.SetSource(source)
+	}
+	return machine, err
+}
+
+// Decode reads what Machine.Encode wrote. The result cannot read its runs.
 func Decode(snapshot []byte) (*Machine, error) {
 	decoder := wire.NewDecoder(snapshot)
 	level := wire.FeatureLevel(decoder.ReadUint8())
@@ -60,7 +70,7 @@ func Decode(snapshot []byte) (*Machine, error) {
 	}
 	m.trim = FindTrim(m.entries[TrimKey])
 	m.decodeAllTopicEnds(decoder)
-	m.decodeVersionTables(decoder)
+	m.decodeVersions(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}

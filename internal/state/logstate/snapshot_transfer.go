@@ -85,7 +85,7 @@ func (c *Client) FetchSnapshot(ctx context.Context) (*Machine, error) {
 	}
 	decoder := wire.NewDecoder(reply)
 	if decoder.ReadUint8() != partedSnapshotMarker {
-		return Decode(reply)
+		return DecodeWithRuns(reply, leaderRuns{c.uplink})
 	}
 	logPosition, byteCount := event.DecodeLogPosition(decoder), decoder.ReadUvarint()
 	if err := decoder.Finish(); err != nil {
@@ -102,5 +102,5 @@ func (c *Client) FetchSnapshot(ctx context.Context) (*Machine, error) {
 		}
 		snapshot = append(snapshot, part...)
 	}
-	return Decode(snapshot)
+	return DecodeWithRuns(snapshot, leaderRuns{c.uplink})
 }

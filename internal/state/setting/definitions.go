@@ -28,7 +28,7 @@ var definitions = []definition{
 	{LeaderZones, "", "The zones for the leader, in order of preference and separated by commas. Empty for any zone.", normalizeZones},
 	{Retention, retentionOff, "The age from which events are removed for good, such as 2557d, or off.", normalizeRetention},
 	{TrimGracePeriod, "7d", "How long the archive keeps the events that a trim has removed, and replaced checkpoints.", normalizePeriod},
-	{logstate.VersionLimitSetting, strconv.Itoa(logstate.DefaultVersionLimitMiB), "The size in MiB from which versioned topics refuse new keys. Each voter keeps all keys in memory.", normalizeVersionLimit},
+	{logstate.VersionTableSetting, strconv.Itoa(logstate.DefaultVersionTableKiB), "The size in KiB from which the recently changed keys of versioned topics move from memory to a file.", normalizeVersionTableSize},
 }
 
 // SplitZones returns the zones in a canonical value of LeaderZones.
@@ -56,10 +56,10 @@ func normalizeZones(value string) (string, error) {
 	return strings.Join(zones, ","), nil
 }
 
-func normalizeVersionLimit(value string) (string, error) {
-	mebibytes, err := strconv.Atoi(value)
-	if err != nil || mebibytes < 1 || mebibytes > logstate.MaxVersionLimitMiB {
-		return "", fmt.Errorf("%.100q is not an integer from 1 to %d", value, logstate.MaxVersionLimitMiB)
+func normalizeVersionTableSize(value string) (string, error) {
+	kibibytes, err := strconv.Atoi(value)
+	if err != nil || kibibytes < 1 || kibibytes > logstate.MaxVersionTableKiB {
+		return "", fmt.Errorf("%.100q is not an integer from 1 to %d", value, logstate.MaxVersionTableKiB)
 	}
-	return strconv.Itoa(mebibytes), nil
+	return strconv.Itoa(kibibytes), nil
 }

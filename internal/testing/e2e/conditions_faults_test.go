@@ -122,6 +122,7 @@ func TestVersionsAreLinearizableUnderFaults(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	cluster.runCommand("topics", "create", versionedTopic, "--versioned")
+	cluster.runCommand("config", "set", "version-table-kib", "1")
 	recorded := &versionTrace{unknownIDs: map[string]bool{}}
 	var clients sync.WaitGroup
 	defer clients.Wait()

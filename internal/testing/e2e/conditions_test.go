@@ -198,6 +198,9 @@ func TestVersionsAndEpochsSurviveTrimReplacementAndRestore(t *testing.T) {
 	cluster.runCommand("writers", "start", "billing")
 	_, err = admin.Append(newWaitContext(t), "trimmed", newPayment("idle", 1), newPayment("idle", 2), newPayment("busy", 1))
 	requireNoError(t, err)
+	// These move the keys above from memory to a file.
+	cluster.runCommand("config", "set", "version-table-kib", "1")
+	appendNewKeys(t, admin, "first")
 	startOffset := cluster.appendFiller(windowEventCount)
 	cluster.runTrim("--before", fmt.Sprint(startOffset))
 	cluster.runCommand("config", "set", "trim-grace-period", "1s")
@@ -233,4 +236,15 @@ func TestVersionsAndEpochsSurviveTrimReplacementAndRestore(t *testing.T) {
 	startRestore(t, config, "--cluster-id", status.ClusterID).waitForExit(0, "The archive ends at offset")
 	cluster = startPlannedCluster(t, config)
 	requireRules()
+}
+
+// appendNewKeys fills a table of 1 KiB several times.
+func appendNewKeys(t *testing.T, connected *client.Client, prefix string) {
+	t.Helper()
+	var payments []client.Event
+	for number := range 100 {
+		payments = append(payments, newPayment(fmt.Sprint(prefix, "-", number), 1))
+	}
+	_, err := connected.Append(newWaitContext(t), prefix, payments...)
+	requireNoError(t, err)
 }

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"context"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
@@ -87,9 +89,15 @@ func (k *checker) checkConditionState(name string, machine *logstate.Machine) {
 	if !k.cluster.hasConditions || machine.LogPosition() != k.getCommit() {
 		return
 	}
-	view := machine.GetConditionView()
+	view, store, prober := machine.GetConditionView(), machine.GetVersions(), &keyversion.Prober{}
 	for key, expected := range k.conditions.versions {
-		if actual := view.GetKeyVersion(key.topic, key.key); actual != expected {
+		actual, isKnown := view.FindKeyVersion(key.topic, key.key, nil)
+		if !isKnown {
+			var err error
+			actual, err = prober.Find(context.Background(), store.ListRuns(), keyversion.JoinKey(key.topic, key.key))
+			k.requireSuccess(err)
+		}
+		if actual != expected {
 			k.failf("P6: %s has %+v for %v, expected %+v", name, actual, key, expected)
 		}
 	}

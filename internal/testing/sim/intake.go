@@ -53,6 +53,7 @@ func (v *voter) openIndex() {
 	v.intake.sequencing, v.intake.stepTimer = node.NewSequencing(v.intake, c.sequencerLimits), v.newTimer(v.intake.runStep)
 	if c.hasConditions {
 		v.intake.sequencing.GetConditionView = func() *logstate.ConditionView { return v.state.machine.GetConditionView() }
+		v.intake.sequencing.StartVersionLookup = v.startVersionLookup
 	}
 }
 

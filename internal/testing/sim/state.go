@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 // stateReplica is a voter process's replicated state, and the writes that it serves as the leader.
 type stateReplica struct {
 	machine *logstate.Machine
+	runs    memoryRuns
 	queue   sequencer.ControlQueue
 	pending []pendingStateWrite
 }
@@ -26,17 +28,18 @@ type pendingStateWrite struct {
 
 // openState continues from the disk's checkpoint or a snapshot of the previous process's state, or replays the log.
 func (v *voter) openState() {
-	machine := logstate.NewMachine(event.LogPosition{})
+	machine, runs := logstate.NewMachine(event.LogPosition{}), memoryRuns{}
 	if v.cluster.archive.isEnabled && !v.disk.isDiverged {
-		if stored, err := logstate.ReadCheckpoint(v.disk.data, dataDirectory, v.replica.GetClusterID()); err == nil {
+		if stored, err := logstate.ReadCheckpoint(v.disk.data, dataDirectory, v.replica.GetClusterID()); err == nil && stored.GetVersions().CopyRuns(context.Background(), runs) == nil {
 			machine = stored
 		}
 	} else if v.state.machine != nil && v.processID%2 == 0 {
 		var err error
-		machine, err = logstate.Decode(v.state.machine.Encode())
+		runs = v.state.runs
+		machine, err = logstate.DecodeWithRuns(v.state.machine.Encode(), runs)
 		v.cluster.checker.requireSuccess(err)
 	}
-	v.state = stateReplica{machine: machine}
+	v.state = stateReplica{machine: machine, runs: runs}
 	v.cluster.checker.checkTopicRegistry(v)
 }
 
@@ -47,6 +50,7 @@ func (v *voter) updateState() {
 		v.cluster.checker.requireSuccess(state.machine.Apply(batch))
 	}
 	if len(batches) > 0 {
+		v.flushVersions()
 		v.cluster.checker.checkTopicRegistry(v)
 		v.cluster.checker.checkConditionState(v.name, state.machine)
 	}

@@ -30,8 +30,6 @@ type change struct {
 type queuedChange struct {
 	subject
 	index event.Index
-	// newKeyBytes is 0 unless the change is a key's first version.
-	newKeyBytes int
 }
 
 // Checker serves one term. It is not safe for concurrent use.
@@ -40,9 +38,9 @@ type Checker struct {
 	// Invariant: changes has every change of the batches after baseIndex.
 	baseIndex event.Index
 	changes   map[subject]change
-	// queue has those changes in log order. newKeyBytes and topicRecordCount are sums over it.
-	queue                         []queuedChange
-	newKeyBytes, topicRecordCount int
+	// queue has those changes in log order. topicRecordCount counts those that may create a topic.
+	queue            []queuedChange
+	topicRecordCount int
 
 	// accepted is what the last CheckAppend has found, and batchChanges what the batch under construction has.
 	accepted     acceptedAppend
@@ -72,17 +70,24 @@ func (c *Checker) SetView(view *logstate.ConditionView) (isReady bool) {
 	return len(c.queue) < maxUnappliedChanges
 }
 
+// NewLookup is logstate.ConditionView.NewLookup for the last view. It returns nil before the first.
+func (c *Checker) NewLookup(request *event.Append) *logstate.VersionLookup {
+	if c.view == nil {
+		return nil
+	}
+	return c.view.NewLookup(request)
+}
+
 // GetAppliedIndex returns an index through which no Verdict waits.
 func (c *Checker) GetAppliedIndex() event.Index { return c.baseIndex }
 
-func (c *Checker) addChange(changed subject, added change, newKeyBytes int) {
+func (c *Checker) addChange(changed subject, added change) {
 	c.changes[changed] = added
-	c.queue = append(c.queue, queuedChange{subject: changed, index: added.index, newKeyBytes: newKeyBytes})
+	c.queue = append(c.queue, queuedChange{subject: changed, index: added.index})
 	c.countChange(&c.queue[len(c.queue)-1], 1)
 }
 
 func (c *Checker) countChange(queued *queuedChange, sign int) {
-	c.newKeyBytes += sign * queued.newKeyBytes
 	if queued.topic == "" && strings.HasPrefix(queued.key, logstate.TopicPrefix) {
 		c.topicRecordCount += sign
 	}
@@ -93,7 +98,7 @@ func (c *Checker) RecordControlBatch(records []event.ControlRecord, index event.
 	for _, record := range records {
 		for _, prefix := range [...]string{logstate.TopicPrefix, logstate.WriterPrefix, logstate.CursorPrefix} {
 			if strings.HasPrefix(record.Key, prefix) {
-				c.addChange(subject{key: record.Key}, change{index: index, isControlRecord: true}, 0)
+				c.addChange(subject{key: record.Key}, change{index: index, isControlRecord: true})
 			}
 		}
 	}
@@ -102,12 +107,12 @@ func (c *Checker) RecordControlBatch(records []event.ControlRecord, index event.
 // RecordAppend follows a CheckAppend that has permitted an append, if the batch with index takes it. eventCount events precede it there.
 func (c *Checker) RecordAppend(index event.Index, eventCount int) {
 	for _, accepted := range c.accepted.versions {
-		c.addChange(subject{accepted.Topic, accepted.Key}, change{index: index, value: accepted.Version}, getNewKeyBytes(accepted))
+		c.addChange(subject{accepted.Topic, accepted.Key}, change{index: index, value: accepted.Version})
 		accepted.Offset += event.Offset(eventCount)
 		c.batchChanges.AddVersion(accepted)
 	}
 	if move := c.accepted.move; move.Name != "" {
-		c.addChange(subject{key: logstate.CursorPrefix + move.Name}, change{index: index, value: uint64(move.To)}, 0)
+		c.addChange(subject{key: logstate.CursorPrefix + move.Name}, change{index: index, value: uint64(move.To)})
 		c.batchChanges.AddCursorMove(move)
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
-	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
@@ -13,12 +12,14 @@ import (
 type Verdict struct {
 	// WaitIndex, unless 0, is a batch that the replicated state must apply before the append is checked again.
 	WaitIndex event.Index
+	// NeedsLookup means that the append must be checked again with a new logstate.VersionLookup.
+	NeedsLookup bool
 	// Err refuses the append. It holds only if the leader confirms its leadership afterwards, because a deposed one lacks later changes.
 	Err error
 }
 
 // IsPermitted reports whether the append may be the next in the log.
-func (v Verdict) IsPermitted() bool { return v.WaitIndex == 0 && v.Err == nil }
+func (v Verdict) IsPermitted() bool { return v.WaitIndex == 0 && !v.NeedsLookup && v.Err == nil }
 
 func refuseAppend(code problem.Code, format string, arguments ...any) Verdict {
 	return Verdict{Err: problem.Errorf(code, format, arguments...)}
@@ -29,19 +30,11 @@ type acceptedAppend struct {
 	// versions have the index of their event as their Offset. lastVersions has the last of each subject, from the second on.
 	versions     []event.VersionChange
 	lastVersions map[subject]uint64
-	newKeyBytes  int
 	move         event.CursorMove
 }
 
-func getNewKeyBytes(accepted event.VersionChange) int {
-	if accepted.Version > 1 {
-		return 0
-	}
-	return keyversion.GetRecordBytes(accepted.Key)
-}
-
-// CheckAppend takes a valid append whose request ID is not in the log, which ends at endOffset. It changes no later verdict.
-func (c *Checker) CheckAppend(request *event.Append, endOffset event.Offset) Verdict {
+// CheckAppend takes a valid append whose request ID is not in the log, which ends at endOffset. lookup may be nil. It changes no later verdict.
+func (c *Checker) CheckAppend(request *event.Append, endOffset event.Offset, lookup *logstate.VersionLookup) Verdict {
 	clear(c.accepted.versions)
 	c.accepted = acceptedAppend{versions: c.accepted.versions[:0]}
 	conditions, err := request.Conditions.Decode()
@@ -55,13 +48,12 @@ func (c *Checker) CheckAppend(request *event.Append, endOffset event.Offset) Ver
 		return verdict
 	}
 	for index, current := range request.IterateEvents {
-		if verdict := c.checkEvent(index, current); !verdict.IsPermitted() {
+		if verdict := c.checkEvent(index, current, lookup); !verdict.IsPermitted() {
 			return verdict
 		}
 	}
-	if usedBytes := c.view.VersionBytes + c.newKeyBytes; c.accepted.newKeyBytes > 0 && usedBytes+c.accepted.newKeyBytes > c.view.MaxVersionBytes {
-		return refuseAppend(problem.TooLarge, "the append has a new key, and the keys of versioned topics take %d of %d bytes; have an admin raise that with `quorlog config set %s`",
-			usedBytes, c.view.MaxVersionBytes, logstate.VersionLimitSetting)
+	if len(c.accepted.versions) > 0 && c.view.IsVersionMemoryFull() {
+		return refuseAppend(problem.Overloaded, "the leader has %d bytes of versioned keys to write to its disk; retry later", c.view.VersionMemoryBytes)
 	}
 	return Verdict{}
 }
@@ -109,7 +101,7 @@ func (c *Checker) checkCursorMove(move event.CursorMove, tokenName string, endOf
 	return Verdict{}
 }
 
-func (c *Checker) checkEvent(index int, current *event.Event) Verdict {
+func (c *Checker) checkEvent(index int, current *event.Event, lookup *logstate.VersionLookup) Verdict {
 	if !c.view.IsVersioned(current.Topic) {
 		if c.topicRecordCount > 0 {
 			if creation, exists := c.changes[subject{key: logstate.TopicPrefix + current.Topic}]; exists {
@@ -126,13 +118,13 @@ func (c *Checker) checkEvent(index int, current *event.Event) Verdict {
 	}
 	// The change outlasts the payload.
 	next := event.VersionChange{Topic: strings.Clone(current.Topic), Key: string(current.Key), Version: current.Version, Offset: event.Offset(index)}
-	verdict := c.checkVersion(next)
+	verdict := c.checkVersion(next, lookup)
 	c.accepted.addVersion(next)
 	return verdict
 }
 
 func (a *acceptedAppend) addVersion(next event.VersionChange) {
-	a.versions, a.newKeyBytes = append(a.versions, next), a.newKeyBytes+getNewKeyBytes(next)
+	a.versions = append(a.versions, next)
 	if a.lastVersions != nil {
 		a.lastVersions[subject{next.Topic, next.Key}] = next.Version
 	}
@@ -148,7 +140,7 @@ func (a *acceptedAppend) findVersion(current subject) uint64 {
 }
 
 // checkVersion reports no conflict with an uncommitted event, which a new leader may drop. Both writers would then have lost.
-func (c *Checker) checkVersion(next event.VersionChange) Verdict {
+func (c *Checker) checkVersion(next event.VersionChange, lookup *logstate.VersionLookup) Verdict {
 	current, expected := subject{next.Topic, next.Key}, next.Version-1
 	if previous := c.accepted.findVersion(current); previous != 0 && previous == expected {
 		return Verdict{}
@@ -156,9 +148,11 @@ func (c *Checker) checkVersion(next event.VersionChange) Verdict {
 		return refuseAppend(problem.InvalidRequest, "event %d expects version %d of key %.100q, and an earlier event of the append makes that %d; give the events of one key consecutive versions",
 			next.Offset, expected, next.Key, previous)
 	}
-	committed := c.view.GetKeyVersion(next.Topic, next.Key).Version
-	unapplied := c.changes[current]
+	newest, isKnown := c.view.FindKeyVersion(next.Topic, next.Key, lookup)
+	committed, unapplied := newest.Version, c.changes[current]
 	switch version := max(committed, unapplied.value); {
+	case !isKnown && unapplied.value == 0:
+		return Verdict{NeedsLookup: true}
 	case committed > expected:
 		return Verdict{Err: problem.NewPermanent(problem.VersionConflict, "event %d expects version %d of key %.100q in topic %q, which has reached version %d; read its newest event, and decide again",
 			next.Offset, expected, next.Key, next.Topic, committed)}

@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/memory/intrusive"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
 // GetQueuedBytes returns what an append counts toward Limits.MaxPendingBytes.
@@ -33,6 +34,8 @@ type attempt struct {
 	chain *chainState
 	// requiredCommitIndex is valid in Sequencer.awaitingCommit and Sequencer.awaitingState.
 	requiredCommitIndex event.Index
+	// versionLookup is nil unless the append has versions that may be on the disk.
+	versionLookup *logstate.VersionLookup
 
 	arrivalNumber uint64
 	setIndex      int

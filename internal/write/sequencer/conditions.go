@@ -20,11 +20,35 @@ func (s *Sequencer) updateConditions() (isReady bool) {
 	for first := s.awaitingState.GetFirst(); first != nil && first.requiredCommitIndex <= s.conditions.GetAppliedIndex(); first = s.awaitingState.GetFirst() {
 		s.routeAttempt(s.unlinkAttempt(first))
 	}
+	// The rotation lets short lookups pass a long one.
+	for range min(s.awaitingVersions.Len(), maxPolledLookups) {
+		if first := s.awaitingVersions.GetFirst(); first == nil {
+			break
+		} else if first.versionLookup.IsDone() {
+			s.routeAttempt(s.unlinkAttempt(first))
+		} else {
+			first.link.Remove()
+			first.addTo(&s.awaitingVersions)
+		}
+	}
 	return true
+}
+
+// startVersionLookup keeps a lookup that is in progress.
+func (s *Sequencer) startVersionLookup(current *attempt) {
+	if !current.versionLookup.IsDone() {
+		return
+	}
+	if current.versionLookup = s.conditions.NewLookup(&current.Append); current.versionLookup != nil {
+		s.StartVersionLookup(current.versionLookup)
+	}
 }
 
 // getStatePollTime returns when to look at the replicated state again, or clock.Never if that needs an arrival or a commit first.
 func (s *Sequencer) getStatePollTime(now clock.Instant, isReady bool) clock.Instant {
+	if isReady && s.awaitingVersions.Len() > 0 {
+		return now.Add(lookupPollInterval)
+	}
 	if first := s.awaitingState.GetFirst(); first != nil && first.requiredCommitIndex <= s.commitIndex || !isReady && len(s.pending.attempts) > 0 {
 		return now.Add(statePollInterval)
 	}
@@ -35,8 +59,13 @@ func (s *Sequencer) getStatePollTime(now clock.Instant, isReady bool) clock.Inst
 func (s *Sequencer) claimAppend(current *attempt, eventCount int) (isClaimed bool) {
 	isExempt := s.GetConditionView == nil || s.conditions.IsExempt(current.Exemption)
 	if !isExempt {
-		if verdict := s.conditions.CheckAppend(&current.Append, s.endOffset); verdict.Err != nil {
+		if verdict := s.conditions.CheckAppend(&current.Append, s.endOffset, current.versionLookup); verdict.Err != nil {
 			s.refuseAttempt(current, conditionError{verdict.Err})
+			return false
+		} else if verdict.NeedsLookup {
+			s.startVersionLookup(current)
+			current.addTo(&s.awaitingVersions)
+			s.markHeld(current)
 			return false
 		} else if current.requiredCommitIndex = verdict.WaitIndex; verdict.WaitIndex != 0 {
 			current.addTo(&s.awaitingState)

@@ -43,6 +43,8 @@ type Sequencer struct {
 	FindKafkaEpoch func(producerName string) (epoch int16, appliedIndex event.Index)
 	// GetConditionView is logstate.Replica.GetConditionView. If it is nil, no condition is checked.
 	GetConditionView func() *logstate.ConditionView
+	// StartVersionLookup is logstate.Replica.StartVersionLookup. It is set with GetConditionView.
+	StartVersionLookup func(*logstate.VersionLookup)
 	// RecordCommitted, unless nil, gets the request IDs of each committed batch. Any goroutine may iterate over them.
 	RecordCommitted func(iter.Seq2[string, dedup.Original])
 
@@ -79,6 +81,8 @@ type Sequencer struct {
 	awaitingCommit attemptList
 	// awaitingState holds attempts until the replicated state has applied their requiredCommitIndex.
 	awaitingState attemptList
+	// awaitingVersions holds attempts until their versionLookup is done.
+	awaitingVersions attemptList
 	// heldBytes and heldCount cover the attempts with isHeld.
 	heldBytes, heldCount int
 	// nextExpiry is not later than any pending attempt's expiry.
@@ -182,6 +186,9 @@ func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idS
 	}
 	if !request.ChainPosition.IsZero() {
 		s.joinChain(admitted)
+	}
+	if request.Exemption == 0 {
+		s.startVersionLookup(admitted) // It is usually done before the next batch.
 	}
 	return admitted
 }

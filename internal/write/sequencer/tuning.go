@@ -40,6 +40,9 @@ const (
 const (
 	// maxOrderMargin bounds the end of an attempt's time that getOrderDeadline reserves for the commit.
 	maxOrderMargin = 250 * time.Millisecond
+	// lookupPollInterval is about one read of an SSD. Each poll examines up to maxPolledLookups.
+	lookupPollInterval = 100 * time.Microsecond
+	maxPolledLookups   = 1024
 	// statePollInterval is about how long the replicated state takes to apply a committed batch.
 	statePollInterval = 500 * time.Microsecond
 	// scanIntervalPerAttempt spaces the scans for expired attempts in proportion to their

@@ -66,10 +66,11 @@ func (i *Inputs) Reset() {
 
 // Sequencing runs one sequencer for each term in which the voter serves as the leader.
 type Sequencing struct {
-	// GetIndexedSequenceEnd, FindKafkaEpoch, GetConditionView and RecordCommitted are passed to each sequencer.
+	// GetIndexedSequenceEnd, FindKafkaEpoch, GetConditionView, StartVersionLookup and RecordCommitted are passed to each sequencer.
 	GetIndexedSequenceEnd func(producerKey uint64) int64
 	FindKafkaEpoch        func(producerName string) (epoch int16, appliedIndex event.Index)
 	GetConditionView      func() *logstate.ConditionView
+	StartVersionLookup    func(*logstate.VersionLookup)
 	RecordCommitted       func(iter.Seq2[string, dedup.Original])
 
 	driver SequencingDriver
@@ -129,7 +130,7 @@ func (s *Sequencing) applyControl(now clock.Instant, control Control) {
 		s.endTerm(now)
 		s.current, s.logTime = sequencer.New(s.limits, control.LogPosition), control.LogPosition.Timestamp
 		s.current.GetIndexedSequenceEnd, s.current.RecordCommitted = s.GetIndexedSequenceEnd, s.RecordCommitted
-		s.current.FindKafkaEpoch, s.current.GetConditionView = s.FindKafkaEpoch, s.GetConditionView
+		s.current.FindKafkaEpoch, s.current.GetConditionView, s.current.StartVersionLookup = s.FindKafkaEpoch, s.GetConditionView, s.StartVersionLookup
 		s.driver.StartTerm(control.LogPosition)
 	case ControlCommit:
 		if s.current != nil {

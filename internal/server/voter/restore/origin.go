@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -41,6 +42,20 @@ type originLimits struct {
 	gapLoss string
 	// damagedRuns are directories of the archived index, whose request IDs are taken from the log instead.
 	damagedRuns []string
+	// damagedVersions are runs of key versions. No state that has one from the same source can be the origin.
+	damagedVersions []keyversion.Run
+}
+
+func (l *originLimits) isDamaged(run keyversion.Run) bool {
+	directory, _ := run.Source.(keyversion.Directory)
+	return slices.ContainsFunc(l.damagedVersions, func(damaged keyversion.Run) bool {
+		damagedDirectory, _ := damaged.Source.(keyversion.Directory)
+		return damaged.ID == run.ID && damaged.Location == run.Location && damagedDirectory.Path == directory.Path
+	})
+}
+
+func (l *originLimits) isIntact(state *logstate.Machine) bool {
+	return !slices.ContainsFunc(state.GetVersions().ListRuns(), l.isDamaged)
 }
 
 func getMaxEndOffset(config Config) event.Offset {
@@ -59,7 +74,7 @@ func (s *selection) selectOrigin(ctx context.Context, reader *archive.Reader, co
 	var checkpoint archive.Checkpoint
 	var state *logstate.Machine
 	if catalog.GetLast().Number > 0 {
-		if checkpoint, state, err = reader.FindCheckpoint(ctx, catalog, s.listings[s.clusterID], s.manifests[s.clusterID], getMaxEndOffset(config)); err != nil {
+		if checkpoint, state, err = reader.FindCheckpoint(ctx, catalog, s.listings[s.clusterID], s.manifests[s.clusterID], getMaxEndOffset(config), s.limits.isIntact); err != nil {
 			return err
 		}
 		s.first = reader.ReadFirstLogPosition(ctx, catalog)
@@ -91,7 +106,7 @@ func (s *selection) findTrimmedState(config Config) (found *logstate.Machine) {
 	}
 	for _, current := range s.sources {
 		state, err := logstate.ReadCheckpoint(vfs.OS, current.name, s.clusterID)
-		if err == nil && state.GetTrim().Last.Index > trimmedIndex && state.LogPosition().Index <= endIndex && state.LogPosition().EndOffset <= getMaxEndOffset(config) {
+		if err == nil && s.limits.isIntact(state) && state.GetTrim().Last.Index > trimmedIndex && state.LogPosition().Index <= endIndex && state.LogPosition().EndOffset <= getMaxEndOffset(config) {
 			found, trimmedIndex = state, state.GetTrim().Last.Index
 		}
 	}
@@ -160,8 +175,15 @@ func (s *selection) checkTrimmedEnd(ctx context.Context, reader *archive.Reader,
 		*config.EndOffset, s.deletedEndOffset, remedy)
 }
 
-// copyIndex makes the index of every target start from the origin's.
+// copyIndex makes the key versions, and the index of every target, start from the origin's.
 func (s *selection) copyIndex(ctx context.Context, reader *archive.Reader, built *output) error {
+	err := built.storeVersions(ctx)
+	if failure, isReadError := errors.AsType[*keyversion.ReadError](err); isReadError && errors.Is(err, keyversion.ErrDamaged) && !s.limits.isDamaged(failure.Run) {
+		s.limits.damagedVersions = append(s.limits.damagedVersions, failure.Run)
+		return errOriginChanged
+	} else if err != nil {
+		return err
+	}
 	for _, current := range built.targets {
 		err := current.adoptIndex(ctx, s.origin.index, reader.GetIndexReader())
 		if damage, isDamage := errors.AsType[*dedup.ArchivedDamageError](err); isDamage {

@@ -8,9 +8,11 @@ import (
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/state/tokenstore"
 	"github.com/quorlog/quorlog/internal/storage/segment"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 // output divides the restored log between the archive and the data directories.
@@ -64,6 +66,11 @@ func (o *output) addBatch(batch event.Batch, object archive.Reference) error {
 			return err
 		}
 	}
+	if o.state.GetVersions().PlanFlush() != nil {
+		if err := o.storeVersions(context.Background()); err != nil {
+			return err
+		}
+	}
 	o.revocations.RemoveBatch(batch)
 	for _, current := range o.targets {
 		if err := current.indexBatch(batch); err != nil {
@@ -78,6 +85,14 @@ func (o *output) addBatch(batch event.Batch, object archive.Reference) error {
 		return o.writePending(segment.DefaultSegmentBytes)
 	}
 	return nil
+}
+
+// storeVersions moves the key versions to the first target, from which the others copy them at the end.
+func (o *output) storeVersions(ctx context.Context) error {
+	if len(o.targets) == 0 {
+		return nil
+	}
+	return o.state.GetVersions().MoveTo(ctx, keyversion.Directory{FS: vfs.OS, Path: o.targets[0].directory})
 }
 
 // addRevocations appends the revocations that the restored batches lack, and returns their count. Like buildFirstBatch, it depends only on the copies.

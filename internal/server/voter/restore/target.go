@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/backup"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
@@ -57,6 +58,11 @@ var outputNames = []string{
 	dedup.DirectoryName, voterstore.LogDirectoryName, backup.ManifestFileName,
 }
 
+func isOutputName(name string) bool {
+	_, isVersionRun := keyversion.ParseFileName(name)
+	return isVersionRun || slices.Contains(outputNames, name)
+}
+
 // prepareDirectory leaves only voterstore.UnfinishedFileName in a directory that is empty, or has the output of a killed restore.
 func prepareDirectory(directory string) error {
 	names, err := vfs.OS.List(directory)
@@ -69,7 +75,7 @@ func prepareDirectory(directory string) error {
 		case name == "lost+found" || name == voterstore.UnfinishedFileName:
 		case !isUnfinished:
 			return fmt.Errorf("%s is not empty, and may hold events that no other copy has; move it away and pass it as --source, or name another --data-dir", directory)
-		case !slices.Contains(outputNames, name):
+		case !isOutputName(name):
 			return fmt.Errorf("%s holds an unfinished restore, which did not create %s; move that away, or name another --data-dir", directory, name)
 		}
 	}
@@ -83,6 +89,9 @@ func prepareDirectory(directory string) error {
 }
 
 func removeOutput(directory string) error {
+	if err := (keyversion.Directory{FS: vfs.OS, Path: directory}).RemoveRuns(func(uint64) bool { return false }); err != nil {
+		return err
+	}
 	for _, name := range outputNames {
 		if err := os.RemoveAll(filepath.Join(directory, name)); err != nil {
 			return err

@@ -42,7 +42,7 @@ func (d *driver) run() {
 	d.sequencing.GetIndexedSequenceEnd, d.sequencing.RecordCommitted = d.index.GetKafkaSequenceEnd, d.recordCommitted
 	d.sequencing.FindKafkaEpoch = d.config.FindKafkaEpoch
 	if d.config.State != nil {
-		d.sequencing.GetConditionView = d.config.State.GetConditionView
+		d.sequencing.GetConditionView, d.sequencing.StartVersionLookup = d.config.State.GetConditionView, d.config.State.StartVersionLookup
 	}
 	d.deliveries.SetLimit(maxDeliveryCount)
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)

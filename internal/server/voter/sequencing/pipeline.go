@@ -45,6 +45,7 @@ type Log interface {
 // State is the part of logstate.Replica that a Pipeline uses.
 type State interface {
 	GetConditionView() *logstate.ConditionView
+	StartVersionLookup(*logstate.VersionLookup)
 	CheckLeaderLogPosition(first event.LogPosition)
 }
 
