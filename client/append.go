@@ -34,7 +34,7 @@ func (c *Client) AppendIf(ctx context.Context, requestID string, conditions Cond
 func (c *Client) appendEvents(ctx context.Context, requestID, after string, conditions *Conditions, events []Event) (Receipt, error) {
 	request, err := event.PrepareAppend(requestID, after, events)
 	if err == nil {
-		request.Conditions, err = conditions.Encode()
+		request.Conditions, err = c.encodeConditions(ctx, conditions)
 	}
 	if err != nil {
 		return Receipt{}, newAppendError(requestID, false, err)

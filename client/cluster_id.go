@@ -51,3 +51,18 @@ func (c *Client) checkPosition(ctx context.Context, current *session, nextOffset
 	}
 	return fmt.Errorf("%w: %s, or set Config.AllowUnpinnedReads if the program stores no offset outside the cluster", ErrHistoryMismatch, refusal.Detail)
 }
+
+// encodeConditions guards a cursor move like the save of a cursor. It asks a server only until the cluster is known, or if that was restored.
+func (c *Client) encodeConditions(ctx context.Context, conditions *Conditions) (event.EncodedConditions, error) {
+	encoded, err := conditions.Encode()
+	if err != nil || conditions.Cursor.Name == "" || c.trustsOffsets {
+		return encoded, err
+	}
+	guard := service.HistoryGuard{GetClusterID: c.servers.identity.ClusterID}
+	if !guard.FindClusterID().IsZero() && guard.CheckPosition(conditions.Cursor.To, event.ClusterID{}, "") == nil {
+		return encoded, nil
+	}
+	ctx, cancel := c.applyTimeout(ctx, 0)
+	defer cancel()
+	return encoded, c.runLeaderQuery(ctx, func(current *session) error { return c.checkPosition(ctx, current, conditions.Cursor.To) })
+}

@@ -29,6 +29,7 @@ type ProducerConfig struct {
 // the producer. Later appends that were already sent still report their true result; the others
 // fail with [ErrProducerFailed]. To resume, repeat the appends from the failed one on a new Producer.
 type Producer struct {
+	client          *Client
 	sender          *sender
 	maxPendingBytes int64
 	capacity        *semaphore.Weighted
@@ -58,7 +59,7 @@ func (c *Client) NewProducer(config ProducerConfig) *Producer {
 		config.MaxPendingBytes = DefaultMaxPendingBytes
 	}
 	maxPendingBytes := int64(config.MaxPendingBytes)
-	producer := &Producer{sender: c.sender, maxPendingBytes: maxPendingBytes, capacity: semaphore.NewWeighted(maxPendingBytes), lastRequestID: config.AfterAny}
+	producer := &Producer{client: c, sender: c.sender, maxPendingBytes: maxPendingBytes, capacity: semaphore.NewWeighted(maxPendingBytes), lastRequestID: config.AfterAny}
 	producer.stream = appendStream{producer: producer, nextPosition: chain.Position{ChainID: chain.NewID()}}
 	return producer
 }
@@ -77,7 +78,7 @@ func (p *Producer) Append(ctx context.Context, requestID string, callback func(R
 func (p *Producer) AppendIf(ctx context.Context, requestID string, conditions Conditions, callback func(Receipt, error), events ...Event) error {
 	request, err := event.NewAppend(requestID, "", events...)
 	if err == nil {
-		request.Conditions, err = conditions.Encode()
+		request.Conditions, err = p.client.encodeConditions(ctx, &conditions)
 	}
 	if err != nil {
 		return newAppendError(requestID, false, err)

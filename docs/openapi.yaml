@@ -30,6 +30,7 @@ paths:
         - {name: expected_version, in: query, description: "Required in a versioned topic. The key's version, or 0 for a new key.", schema: {type: integer, format: int64, minimum: 0}}
         - {name: fence, in: query, description: "NAME:EPOCH of a writer. Any but its latest epoch gets fenced.", schema: {type: string}}
         - {name: move_cursor, in: query, description: "NAME:FROM:TO. The cursor must be at FROM, and moves in the same commit.", schema: {type: string}}
+        - $ref: "#/components/parameters/cluster_id"
       requestBody:
         description: The event's data, which is stored exactly. Content-Type is ignored.
         content:
@@ -74,6 +75,8 @@ paths:
     post:
       operationId: appendLines
       summary: Store many appends
+      parameters:
+        - $ref: "#/components/parameters/cluster_id"
       requestBody:
         required: true
         description: JSON Lines. The schema describes one line.

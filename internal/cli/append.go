@@ -60,6 +60,7 @@ With --request-id-field or --input-format jsonl, each line has its own request I
 		RunE: options.run,
 	}
 	options.connection = addConnectionFlags(command)
+	command.Flags().Var(&options.connection.clusterID, "cluster-id", "the only cluster to append to, which --move-cursor needs after a restore")
 	flags := command.Flags()
 	flags.StringVar(&options.requestID, "request-id", "", "`ID` that makes a repeated run store nothing twice (default a new UUID)")
 	flags.StringVarP(&options.file, "file", "f", "", "read `FILE` instead of standard input")
@@ -122,6 +123,9 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 	}
 	defer cluster.Close()
 
+	if err := checkOffsetArgument(command, cluster, conditions.Cursor.To); err != nil {
+		return err
+	}
 	summary := appendSummary{RequestID: o.requestID}
 	current := upload{producer: cluster.NewProducer(client.ProducerConfig{}), conditions: conditions, summary: summary}
 	if hasRequestID && len(arguments) == 0 {

@@ -39,6 +39,24 @@ so the sequencer compares one integer. It scans the payload itself only while a 
 
 **The price:** a new leader now needs its replicated state before any append, because it cannot otherwise know which topics are versioned.
 
+## Where the versions are
+
+The first version kept all keys in the replicated state's memory and snapshot. Its 128 MiB were full after about a day of payments.
+
+| Option | Verdict |
+|---|---|
+| Entries in the request ID index | A match must be confirmed in the log, which a trim deletes, so an exact table is needed anyway. It also gives no current version for `last=1` or a conflict's message. |
+| An embedded database | Its files would bypass `vfs`, the simulator, the archive's checkpoints and the copy between voters. |
+| Runs only in the archive | A trim works without an archive, and a key's only copy would be outside the voters. |
+| Immutable runs that the snapshot names | Chosen. A machine and its runs are one unit, so restore, fork and the checkpointer pass them along, and damage has the remedy of a damaged state. |
+
+Runs are sorted by hash, and a hash selects its page. That needs neither filters nor an index in memory, which at 10 bits a key would be 18 GB after ten years. Versions only rise, so runs need no order: the highest wins.
+Voters merge when they like, so their snapshots differ in the list of runs. The archive merges only runs below 256 MiB, because no checkpoint is written during a merge.
+
+The sequencer starts a lookup when an append arrives, and holds the append only if that is not done by the next batch. A result is void after any flush, because a newer version may have passed through memory meanwhile.
+
+**Not done:** repairing one run from a peer instead of the whole state, and verifying the pages that a voter sends in a checkpoint (the receiver does, and the sender's scrub finds the damage).
+
 ## Epochs
 
 An epoch is the index of the batch that started it. A counter would need a read and a compare-and-set, and would repeat after a deletion.

@@ -89,6 +89,9 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 		return err
 	}
 	deadline := time.Now().Add(getTimeout(request.Context()))
+	if err := h.checkAppendHistory(request.Context(), response, query, &encoded); err != nil {
+		return err
+	}
 	result := startAppend(h.backend.Appender, getCaller(request).identify(encoded), chain.Position{}, deadline).waitForResult()
 	if result.failure != nil {
 		return result.failure

@@ -9,7 +9,7 @@ import (
 )
 
 // eventParameters are the query parameters of POST /v1/events.
-var eventParameters = []string{"topic", "key", "header", "producer_time_ms", "expected_version", "fence", "move_cursor"}
+var eventParameters = []string{"topic", "key", "header", "producer_time_ms", "expected_version", "fence", "move_cursor", clusterIDParameter}
 
 // parseEventParameters converts a result of parseQuery to an event without data.
 func parseEventParameters(query url.Values) (event.Event, error) {

@@ -130,6 +130,9 @@ func buildSimpleAppend(request simpleRequest) (event.Append, error) {
 	if err != nil {
 		return event.Append{}, err
 	}
+	if query.Has("move_cursor") || query.Has(clusterIDParameter) {
+		return event.Append{}, errNeedsHistoryCheck
+	}
 	posted, err := parseEventParameters(query)
 	if err != nil {
 		return event.Append{}, err

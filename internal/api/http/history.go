@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 
@@ -12,6 +13,9 @@ const (
 	clusterIDParameter = "cluster_id"
 	clusterIDHeader    = "Quorlog-Cluster-Id"
 )
+
+// errNeedsHistoryCheck passes a request from a fastConn to the handler, because that check may block.
+var errNeedsHistoryCheck = errors.New("the append names a cluster, or moves a cursor")
 
 // checkHistory applies the service.HistoryGuard, and names the cluster in the response. A member
 // that has just started may learn its cluster during a read, so a read repeats the check with its
@@ -37,4 +41,13 @@ func (h *handler) checkCursorHistory(ctx context.Context, response http.Response
 		}
 	}
 	return h.checkHistory(response, query, nextOffset)
+}
+
+// checkAppendHistory guards a cursor move like the save of a cursor. It also refuses any append for another cluster.
+func (h *handler) checkAppendHistory(ctx context.Context, response http.ResponseWriter, query url.Values, request *event.Append) error {
+	conditions, err := request.Conditions.Decode()
+	if err != nil || conditions.Cursor.Name == "" && !query.Has(clusterIDParameter) {
+		return err
+	}
+	return h.checkCursorHistory(ctx, response, query, conditions.Cursor.To)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/api/eventjson"
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
@@ -22,8 +23,11 @@ var (
 
 // serveLineAppends stores lines as they arrive, but answers only after the whole body. Answering
 // earlier would deadlock with a client that reads only after it has written.
-func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	if err := checkContentEncoding(request.Header); err != nil {
+		return err
+	}
+	if err := h.checkAppendHistory(request.Context(), response, query, &event.Append{}); err != nil {
 		return err
 	}
 	lines := lineReader{decoders: h.backend.Resources.LineDecoders}
@@ -42,7 +46,11 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 		body.resetTimeout()
 		authorizeLines(auth.GetGrant(request.Context()), group)
 		groupBytes := 0
-		for _, line := range group {
+		for i := range group {
+			line := &group[i]
+			if line.err == nil && line.request.Conditions != "" {
+				line.err = h.checkAppendHistory(request.Context(), response, query, &line.request)
+			}
 			groupBytes += getLineBytes(&line.request, line.statedIDs) + lineOverheadBytes
 		}
 		// Without room for both, the decoded lines replace their text, which is at least as long.

@@ -45,7 +45,7 @@ var routes = map[string]*route{
 	"/v1/trim":        {post: endpoint{serve: (*handler).serveTrim}},
 	"/v1/topics":      {get: endpoint{serve: (*handler).serveTopics}},
 	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},
-	"/v1/appends":     {post: endpoint{serve: (*handler).serveLineAppends}},
+	"/v1/appends":     {post: endpoint{(*handler).serveLineAppends, []string{clusterIDParameter}}},
 	eventPathPrefix:   {get: endpoint{(*handler).serveEvent, []string{"wait", "consistency", "min_end_offset", "cluster_id"}}},
 	"/v1/tail":        {get: endpoint{(*handler).serveTail, []string{"from", "since", "until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id", "encoding"}}},
 	requestPathPrefix: {get: endpoint{serve: (*handler).serveReceipt}},

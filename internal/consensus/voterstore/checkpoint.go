@@ -103,7 +103,7 @@ func (s *Store) addStateFile(source *CheckpointSource) error {
 	if err != nil {
 		return err
 	}
-	machine, err := logstate.DecodeCheckpoint(payload, keyversion.Directory{}, source.ClusterID)
+	machine, _, err := logstate.DecodeCheckpoint(payload, keyversion.Directory{})
 	if err != nil {
 		return err
 	}

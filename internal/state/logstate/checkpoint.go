@@ -56,9 +56,13 @@ func ReadCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.Clu
 		return nil, err
 	}
 	directory := keyversion.Directory{FS: fileSystem, Path: dataDirectory}
-	machine, err := DecodeCheckpoint(payload, directory, clusterID)
+	machine, storedID, err := DecodeCheckpoint(payload, directory)
 	if err != nil {
 		return nil, err
+	}
+	// The checkpoint of a restored directory precedes its cluster.
+	if storedID != clusterID && !storedID.IsZero() {
+		return nil, fmt.Errorf("the checkpoint belongs to cluster %v and the voter to cluster %v", storedID, clusterID)
 	}
 	for _, run := range machine.versions.ListRuns() {
 		if err := directory.CheckRun(run); err != nil {
@@ -69,15 +73,11 @@ func ReadCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.Clu
 }
 
 // DecodeCheckpoint takes the payload of CheckpointFileName in directory.
-func DecodeCheckpoint(payload []byte, directory keyversion.Directory, clusterID event.ClusterID) (*Machine, error) {
+func DecodeCheckpoint(payload []byte, directory keyversion.Directory) (*Machine, event.ClusterID, error) {
 	decoder := wire.NewDecoder(payload)
 	storedID := event.DecodeClusterID(decoder)
 	machine, err := DecodeWithRuns(decoder.ReadRaw(decoder.Len()), directory)
-	// The checkpoint of a restored directory precedes its cluster.
-	if err == nil && storedID != clusterID && !storedID.IsZero() {
-		return nil, fmt.Errorf("the checkpoint belongs to cluster %v and the voter to cluster %v", storedID, clusterID)
-	}
-	return machine, err
+	return machine, storedID, err
 }
 
 // CheckFormat returns wire.ErrUnsupportedFormat for a checkpoint of another version, which

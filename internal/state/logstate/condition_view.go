@@ -5,12 +5,14 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // ConditionView is what the conditions of appends read of a Machine. Its fields and IsVersioned describe the batch at AppliedIndex,
 // and the other methods that one or a later one. It is safe for concurrent use, and never waits for the encoding of a snapshot.
 type ConditionView struct {
 	AppliedIndex       event.Index
+	FeatureLevel       wire.FeatureLevel
 	VersionMemoryBytes int
 
 	machine         *Machine
@@ -21,7 +23,8 @@ type ConditionView struct {
 // GetConditionView returns the view at LogPosition.
 func (m *Machine) GetConditionView() *ConditionView {
 	return &ConditionView{
-		AppliedIndex: m.logPosition.Index, VersionMemoryBytes: m.versions.CountMemoryBytes(), machine: m, versionedTopics: m.versionedTopics, hasRuns: len(m.versions.ListRuns()) > 0,
+		AppliedIndex: m.logPosition.Index, FeatureLevel: m.featureLevel,
+		VersionMemoryBytes: m.versions.CountMemoryBytes(), machine: m, versionedTopics: m.versionedTopics, hasRuns: len(m.versions.ListRuns()) > 0,
 	}
 }
 

@@ -180,6 +180,11 @@ func (r *Replica) followLog(ctx context.Context) {
 	r.cancelRead = cancel
 	r.mutex.Unlock()
 	for readCtx.Err() == nil {
+		// Nothing is flushed while the runs of a snapshot are copied, or the disk fails. A leader refuses keys long before this.
+		if view := r.GetConditionView(); view != nil && view.VersionMemoryBytes >= 2*maxVersionMemoryBytes {
+			notify.Sleep(readCtx, retryDelay)
+			continue
+		}
 		from := machine.LogPosition().Index + 1
 		batches, err := r.config.Log.ReadBatches(readCtx, from, readBytes)
 		if err != nil && readCtx.Err() == nil {

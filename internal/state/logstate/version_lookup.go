@@ -14,7 +14,7 @@ import (
 
 const (
 	// lookupWorkerCount is the number of concurrent reads. Each worker may have every run open.
-	lookupWorkerCount = 8
+	lookupWorkerCount = 4
 	// A lookup beyond these limits fails, and is repeated.
 	maxQueuedLookups    = 16 << 10
 	maxQueuedLookupKeys = 128 << 10

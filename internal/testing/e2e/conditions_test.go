@@ -10,11 +10,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
@@ -236,6 +238,12 @@ func TestVersionsAndEpochsSurviveTrimReplacementAndRestore(t *testing.T) {
 	startRestore(t, config, "--cluster-id", status.ClusterID).waitForExit(0, "The archive ends at offset")
 	cluster = startPlannedCluster(t, config)
 	requireRules()
+	unpinned, err := client.New(client.Config{Servers: []string{cluster.GetMember("gateway-1").Address}})
+	requireNoError(t, err)
+	defer unpinned.Close()
+	waitForRefusal(t, unpinned, client.Conditions{Cursor: client.CursorMove{Name: "billing", To: 1 << 40}}, client.ErrHistoryMismatch, client.Event{})
+	requireSettledText(t, http.MethodPost, cluster.GetMember("gateway-1").HTTPURL+"/v1/appends",
+		`{"request_id":"moved","move_cursor":"billing:0:1000000","events":[{"data_text":"x"}]}`, "history_mismatch")
 }
 
 // appendNewKeys fills a table of 1 KiB several times.
@@ -247,4 +255,58 @@ func appendNewKeys(t *testing.T, connected *client.Client, prefix string) {
 	}
 	_, err := connected.Append(newWaitContext(t), prefix, payments...)
 	requireNoError(t, err)
+}
+
+func TestDamagedFilesOfKeyVersionsAreReplaced(t *testing.T) {
+	t.Parallel()
+	archiveDirectory := newArchiveDirectory(t)
+	config := planCluster(t, localcluster.Config{
+		VoterCount: 3, GatewayCount: 1, Archive: archive.Options{Config: archiveDirectory, Interval: 200 * time.Millisecond, CheckpointEventCount: 50},
+	})
+	cluster := startPlannedCluster(t, config)
+	connected := connectToMember(t, cluster.GetMember("gateway-1"))
+	cluster.runCommand("topics", "create", versionedTopic, "--versioned")
+	cluster.runCommand("config", "set", "version-table-kib", "1")
+	appendNewKeys(t, connected, "first")
+	status := cluster.waitForStatus(func(s service.Status) bool { return s.Archive.CheckpointEndOffset >= 100 && hasArchived(100)(s) })
+	damageFiles := func(pattern string) {
+		t.Helper()
+		var paths []string
+		waitUntil(t, func() (err error) {
+			if paths, err = filepath.Glob(pattern); len(paths) == 0 {
+				err = errors.Join(err, fmt.Errorf("no file matches %s", pattern))
+			}
+			return err
+		})
+		for _, path := range paths {
+			requireNoError(t, os.Truncate(path, 100))
+		}
+	}
+	requireKeys := func() {
+		t.Helper()
+		connected := connectToMember(t, cluster.GetMember("gateway-1"))
+		for _, key := range []string{"first-0", "first-50"} {
+			waitForRefusal(t, connected, client.Conditions{}, client.ErrVersionConflict, newPayment(key, 1))
+			requireKeyVersion(t, connected, key, 1)
+		}
+	}
+	for _, voter := range cluster.ListMembers().FilterByRole(service.RoleVoter) {
+		damageFiles(filepath.Join(voter.DataDirectory, "versions-"+strings.Repeat("?", 16)))
+	}
+	requireKeys()
+
+	// The merge of the fourth run finds this damage, and the next checkpoints take a voter's runs instead.
+	archivedPattern := filepath.Join(archiveDirectory.Location, "*", "index", "*", "versions-*")
+	damageFiles(archivedPattern)
+	for round := range client.Offset(4) {
+		appendNewKeys(t, connected, fmt.Sprint("round-", round))
+		cluster.waitForStatus(func(s service.Status) bool { return s.Archive.CheckpointEndOffset >= 200+100*round })
+	}
+	cluster.runCommand("archive", "verify", "--archive", archiveDirectory.Location)
+
+	cluster.loseAllDisks()
+	damageFiles(archivedPattern)
+	startRestore(t, config, "--cluster-id", status.ClusterID).waitForExit(0, "The archive ends at offset")
+	cluster = startPlannedCluster(t, config)
+	requireKeys()
 }

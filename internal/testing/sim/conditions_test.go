@@ -83,7 +83,10 @@ var plantedConditionBugs = []plantedBug{
 	{"move-ignores-an-uncommitted-save", "write/condition/checker.go", ", logstate.CursorPrefix}", "}"},
 	{"new-leader-checks-a-stale-state", "write/condition/checker.go", "view == nil || view.AppliedIndex < c.baseIndex", "view == nil"},
 	{"applied-change-hides-a-later-one", "write/condition/checker.go", "c.changes[applied.subject].index == applied.index", "true"},
-	{"snapshot-omits-the-versions", "state/logstate/key_versions.go", "m.versions.byTopic[name].Encode(encoder)", "keyversion.NewTable().Encode(encoder); _ = name"},
+	{"snapshot-omits-the-versions", "state/logstate/key_versions.go", "m.versions.Encode(encoder)", "new(keyversion.Store).Encode(encoder)"},
+	{"key-on-the-disk-counts-as-new", "write/condition/rules.go", "case !isKnown && unapplied.value == 0:", "case !isKnown && false:"},
+	{"lookup-outlasts-a-flush", "state/logstate/version_lookup.go", " && lookup.flushCount == store.CountFlushes()", ""},
+	{"merge-keeps-the-lowest-version", "state/keyversion/job.go", "cmp.Compare(getKeyVersion(b.record).Version,", "-cmp.Compare(getKeyVersion(b.record).Version,"},
 }
 
 func checkPlantedConditionBugs(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
@@ -40,6 +41,10 @@ func (c *Checker) CheckAppend(request *event.Append, endOffset event.Offset, loo
 	conditions, err := request.Conditions.Decode()
 	if err != nil {
 		return Verdict{Err: err}
+	}
+	// A voter of an earlier release would store the append, and ignore its cursor move.
+	if c.view.FeatureLevel < wire.FeatureLevel4 && request.IsConditional() {
+		return refuseAppend(problem.InvalidRequest, "conditions need feature level 4; upgrade the members that `quorlog status` names")
 	}
 	if verdict := c.checkFence(conditions.Fence); !verdict.IsPermitted() {
 		return verdict
