@@ -56,3 +56,32 @@ We chose that over a read that fails unless the page is cached, which needs a ne
 - **Decoding into a reused buffer** would save about 0.4 µs of allocation and cache misses on the trials' machines. Everything that needs a payload later would have to decode it again.
 - **UUIDs in 16 bytes between voters** would save a tenth of the bytes, about 0.3 µs, and cost about 0.1. The stored directory must keep its form for released clients.
 - **One copy, and a chain,** would save about 1 µs. Every commit would then wait for one voter.
+
+## A larger window and queue did not pay
+
+At 700,000 a second the window of 16 MiB holds 39 ms of appends, and the credit 55 ms. Busy hypervisors delay commits by about as much, so we expected both to cap the rate.
+A window of at least 75 ms of commits failed `TestGoodputIsFlatUnderOverload`, whose appends have a timeout of 100 ms. `4781a4dc` instead counts frames at their compressed size, and doubles the queue.
+
+Five voters and nine hosts with 27 gateways ran both builds alternately, at 780,000 offered for 10 s. The runs ended with the load, and were not verified.
+
+| | Thousands a second, from the third second | Mean commit in each second, ms | Cores withheld from the leader |
+|---|---|---|---|
+| Before | 536, 561, 633 | 20 to 36 | 1.9, 1.5, 1.0 |
+| `4781a4dc` | 521, 498, 654 | 45 to 204 | 1.5, 2.0, 1.0 |
+
+The leader's CPU time was the limit in both, and the queue only moved behind the proposal. The change is removed.
+
+## Batching clients on the leader
+
+The target of 2,000,000 a second is **missed**, and these changes show no gain there. Runs alternated on 32 virtual CPUs with one generator, and each was verified.
+
+    scripts/profile-leader 0 0 1000000,1400000 --producers 64 --duration 5s
+
+| Build | Thousands a second of 1,000,000 | Of 1,400,000 | The CPUs' wait for the host, s |
+|---|---|---|---|
+| `006b3ad1` | 722, 997, 873 | 319, 859, 794 | 274, 78, 23 |
+| With the changes above | 754, 580, 472 | 1,000, 498, 426 | 53, 218, 319 |
+
+The host's noise exceeds any difference. In the best run the member's queue used 0.96 cores and the sequencer 0.68, so the queue is now the first serial limit.
+Behind it is the sum: a client's appends arrive as single frames, and the leader spends about 10 µs on each, 3 of them compressing. With the generator and the other voters, 2,000,000 a second need all 32 cores.
+The target therefore needs clients that send compressed blocks, as relays do, and a queue that handles a block as one entry. That is not built.
