@@ -77,6 +77,15 @@ The two rates of a shape followed each other on one cluster, each like this:
 | 4; 16; 350,000 | 86, 82, 44 | 387, 31, 27 | 280, 324, 140 | 1,613, 119, 81 | 9.2, 8.9, 9.7 | 8.2, 9.0, 9.3 |
 | 4; 16; 500,000 | 649, 724, 494 | 694, 95, 72 | 3,201, 3,454, 2,569 | 3,203, 399, 240 | 9.5, 9.1, 9.5 | 8.4, 9.4, 10.0 |
 
+The huge pages then ran by themselves at peak load, for 6 s, on a calmer host. The CPUs waited 12, 0.4 and 0.4 s without them, and 2, 0.6 and 0.7 s with them.
+
+| | p50 | p99 | Gateways' cores | Leader's cores |
+|---|---|---|---|---|
+| Without | 10.8, 6.6, 6.5 | 72, 18, 21 | 11.8, 11.4, 11.3 | 4.1, 4.5, 4.3 |
+| With | 6.8, 6.3, 6.1 | 29, 19, 19 | 11.1, 11.1, 11.0 | 4.3, 4.4, 4.4 |
+
+That is only 3% of the gateways' time, partly because they then wake more often. The p99 does not change.
+
 **The targets for one machine are missed, and 600 gateways gain nothing there.** The whole machine is the limit. The generator takes 8.8 cores at 500,000 a second, nearly as much as the gateways, and sent 73 ms late or more.
 
 ## What did not pay
