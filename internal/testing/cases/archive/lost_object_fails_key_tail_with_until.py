@@ -20,7 +20,7 @@ def check_intact_events_stay_readable():
     def count_events():
         return {name: sum("first" in line for line in Path(f"{name}.out").read_text().splitlines()) for name in commands}
 
-    poll_until(lambda: set(count_events().values()) == {3}, 15)
+    poll_until(lambda: set(count_events().values()) == {3}, 60)
     require(count_events()["tail"] == 3, "the tail without until lacks events")
     expect(set(count_events().values()) == {3}, f"event counts {count_events()}, expected 3 each: {Path('tail-until.err').read_text()[:200]}")
     return "each tail delivered the 3 intact events"

@@ -40,7 +40,7 @@ def expect_spread(gateways, host_ips, context):
 
     def count_disagreements():
         return sum(len({find_leader_ip(gateway.ip, host_ip) for gateway in gateways}) > 1 for host_ip in host_ips)
-    expect(poll_until(lambda: is_spread() and not count_disagreements(), 15, 1),
+    expect(poll_until(lambda: is_spread() and not count_disagreements(), 60, 1),
            f"{context}, the gateways serve {sorted(host_counts.values())} hosts, and disagree about {count_disagreements()}")
     return sorted(host_counts.values())
 

@@ -26,7 +26,7 @@ def check_all_lines_are_stored():
     producers = [start_process(f"{topic}.log", "kcat", "-b", servers, "-P", "-t", topic, "-l", "scans.txt", "-E", "-X", f"acks={int(IS_CONTROL)}")
                  for topic in topics]
     exit_codes = [producer.wait(90) for producer in producers]
-    poll_until(lambda: cluster.find_leader().get_status()["end_offset"] >= PRODUCER_COUNT * LINE_COUNT, 7)
+    poll_until(lambda: cluster.find_leader().get_status()["end_offset"] >= PRODUCER_COUNT * LINE_COUNT, 60)
     results = [(exit_code, len(set(read_topic(cluster, topic)))) for topic, exit_code in zip(topics, exit_codes)]
     expect(all(result == (0, LINE_COUNT) for result in results), f"kcat's exit codes and the stored counts of {LINE_COUNT} lines are {results}")
     return "every line is stored"

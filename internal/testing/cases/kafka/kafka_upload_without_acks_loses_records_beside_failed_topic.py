@@ -33,7 +33,7 @@ def check_all_records_are_stored():
     producers = [start_process(f"{topic}.log", os.environ["CONFLUENT_PYTHON"], "-c", PRODUCER, cluster.gateways[0].kafka_address, topic,
                                "" if IS_CONTROL else "invalid topic!", RECORD_COUNT) for topic in topics]
     exit_codes = [producer.wait(90) for producer in producers]
-    poll_until(lambda: cluster.find_leader().get_status()["end_offset"] >= PRODUCER_COUNT * RECORD_COUNT, 7)
+    poll_until(lambda: cluster.find_leader().get_status()["end_offset"] >= PRODUCER_COUNT * RECORD_COUNT, 60)
     results = [(exit_code, len(set(read_topic(cluster, topic)))) for topic, exit_code in zip(topics, exit_codes)]
     summary = f"the exit codes and the stored counts of {RECORD_COUNT} records are {results}; {Path('scans-0.log').read_text()[:200]}"
     expect(all(result == (0, RECORD_COUNT) for result in results), summary)

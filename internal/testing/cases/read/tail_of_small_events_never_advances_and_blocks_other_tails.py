@@ -40,7 +40,7 @@ def check_tails_advance():
         append_lines(cluster.voters[0], [(f"readings-{index}", [{"data_text": f"{number % 50:0{DATA_BYTES}}"} for number in range(EVENTS_PER_APPEND)])])
     end_offset = APPEND_COUNT * EVENTS_PER_APPEND
     replay = Tail(gateway, 0)
-    poll_until(lambda: replay.next_offset == end_offset or time.monotonic() - replay.progress_time > 15, 90)
+    poll_until(lambda: replay.next_offset == end_offset or time.monotonic() - replay.progress_time > 15, 400)
     live = Tail(gateway, end_offset)
     append_lines(cluster.voters[0], [("scans", [{"data_text": os.urandom(500).hex()} for _ in range(10)])])
     poll_until(lambda: live.next_offset > end_offset and replay.next_offset > end_offset, 10)

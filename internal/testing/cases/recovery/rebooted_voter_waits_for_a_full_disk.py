@@ -5,7 +5,7 @@ Expected: voter-2 recovers by itself from those three voters, and the cluster th
 With CONTROL=1 the disk of voter-1 is not filled."""
 import time
 
-from harness import IS_CONTROL, Cluster, expect, list_states, poll_until, require, run_case, stop_members
+from harness import IS_CONTROL, Cluster, expect, list_states, poll_until, require, run_case, stop_members, wait_until
 from lib_voters import append_one_segment, delay_packets_to, fill_disk, measure_seconds, mount_disk, wait_for_disk_warning
 
 RECOVERY_TIMEOUT_SECONDS = 60
@@ -21,6 +21,8 @@ def check_rebooted_voter_recovers():
         fill_disk(full)
         wait_for_disk_warning(full)
     append_one_segment(leader, "scan")
+    end_offset = leader.get_status()["end_offset"]
+    wait_until(lambda: distant.get_status().get("end_offset", 0) >= end_offset, f"{distant.name} to have the segment")
     delay_packets_to([distant], delay_ms=100)
     require(distant.try_append(10), f"{distant.name} is unreachable with the delay")
 

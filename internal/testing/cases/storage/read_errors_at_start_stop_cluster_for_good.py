@@ -7,7 +7,7 @@ import os
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, are_ready, expect, list_warnings, poll_until, require, run_case, start_members, stop_members
+from harness import IS_CONTROL, QUORLOG, Cluster, are_ready, expect, list_warnings, poll_until, require, run_case, start_members, stop_members, wait_until
 from lib_known import set_voter_count
 
 VOTER_COUNT = int(os.environ.get("VOTER_COUNT", 5))
@@ -32,7 +32,7 @@ def check_cluster_resumes():
     stop_members(affected)
     for voter in affected:
         start_with_read_errors(voter)
-    poll_until(lambda: all(voter.process.poll() is not None or voter.get_status() for voter in affected), 40)
+    wait_until(lambda: all(voter.process.poll() is not None or voter.get_status() for voter in affected), "the voters to exit or answer")
     time.sleep(2)
     error_counts = [Path(f"{voter.name}.strace").read_text().count("INJECTED") for voter in affected]
     require(IS_CONTROL or all(error_counts), f"the counts of failed reads are {error_counts}")

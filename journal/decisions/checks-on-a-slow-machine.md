@@ -1,0 +1,64 @@
+# Cases and scenarios on a slow machine
+
+## Problem
+
+Two runs of CI on a slower machine, whose hypervisor withheld up to 40% of the CPUs, each failed a different handful of about 1,000 checks. Only the last 2 KB of the output were kept, and they held members' logs.
+So we looked for the long tail. All cases and scenarios ran oversubscribed, on six CPUs and two to eight times slower than usual. The scenarios also had their whole process tree frozen for up to 0.5 s, about every 5 s.
+A temporary probe listed each wait that used over 40% of its timeout, which finds a narrow margin without a failure.
+
+| Round | Failed | Notes |
+|---|---|---|
+| Small cases, two to eight times slower | 14 of 467 | |
+| Large cases | 0 of 27 | |
+| `random_faults`, with freezes of up to 1.5 s | 2 of 11, and then 1 of 6 | The last was a warning of a slow gateway, with six such clusters on 11 CPUs. |
+| Small scenarios, with freezes | 1 of 117 | |
+| Large and exclusive checks, beside other cases | 3 of 16 | Two scenarios with small disks, and the storm. All seven of those scenarios then passed. |
+| Half of the small cases again, with freezes, up to 20 times slower | 7 of 240 | One was a [real regression](acknowledged-predecessors.md). Two were kafkajs uploads, which still fail at that speed. |
+| The other half after the changes, with freezes, on 11 CPUs | 0 of 239 | |
+
+Two failures of the first round have no known cause: `recover` found no waiting voter in `cursor_names_disable_status_and_recover`, and a read of a new fork printed nothing in
+`documented_copies_and_moves_work`, which did not check that read's exit code and now does. Both passed later.
+
+## The three failures of that machine
+
+None left its output, so these causes are those of our reproductions.
+
+| Check | Cause | Change |
+|---|---|---|
+| `random_faults` | 1 of 11 runs with freezes: a read by time started 650 events early. A leader that resumed from a pause of 13 s had stale readings of the other clocks, so its timestamps were up to 9 s too low. The early start is [documented](../../docs/api.md#times-while-clocks-disagree), and the load's checker was older. | It accepts an early start only at an event that was first seen after that time, and over 2 s after its timestamp. |
+| | 1 of 11: an append returned 2 s after its deadline, during a freeze of the load | The load counts only the time in which it ran. |
+| | From reading: an outage began 0.2 s after SIGSTOP, and ended when the load read a command | It begins when every thread has stopped, and the command has both times. |
+| `voters-on-small-links` | 30,000 appends a second need five CPUs. With about half of them, the backlog grew until appends timed out, in 1 of 2 runs. | The same bytes in larger events: 85 CPU seconds instead of 175, and a worst wait of 2 s instead of over 25 under the same noise |
+| `held_appends_exceed_the_memory_limit` | Not reproduced. It required 10,000 appends a second through a window of 1 MiB, which a slow fsync prevents. | It requires the count instead of the rate. |
+
+Our first guess for the last one was that the gateway exceeds its limit when its collector is starved. With freezes, and with five times the share of held appends, its peak stayed at 99 MiB of 128.
+
+## Changes by class
+
+- **Stalled fsync.** Each voter zeroes 64 MB at its start, so a case writes 321 MB before its first append, and the checks stalled each other. No check of those loses unsynced writes of the machine's disk. They now use a tmpfs, which also saves a fifth of the voters' CPU time in a scenario. `test` and `random-on-disk` stay on the disk.
+- **Set-up timeouts** are 120 s. A required rate became a wait for that rate or for a count, and a transfer of leadership is repeated until the successor is current.
+- **Waits for a client's result** are 120 s where the bug is a wrong result or a permanent stall. kafkajs and librdkafka need many CPU seconds for these uploads.
+- **`strace` without `--seccomp-bpf`** stops a voter at every system call. We believe that this is why such voters did not finish their start in 120 s on busy CPUs, in three cases. They have the option now.
+- **Split lines.** With `PYTHONUNBUFFERED`, `print` writes each argument by itself, and librdkafka's messages landed between them. Each line is now one write.
+- **The storm** needs 45 s of one CPU to drain, and had 60 s of the clock. With a third of the time frozen it failed. It now has 60 s of that CPU.
+- **The scenarios with small disks** lost the flag that prevents checkpoints, so a checkpoint of 20 million IDs was due in each run. One voter's warning of an earlier outage lasted over 85 s, probably because it ends only with that work.
+- **Cases that may pass or fail** could fail only in their set-up, by a required rate. CI omits those three.
+
+## When an election is needless
+
+A leader that the machine does not run is rightly replaced. Under the noise above, 6 of 117 scenarios had more elections than their target.
+
+| Option | Verdict |
+|---|---|
+| Repeat a failed scenario | Rejected. It would hide a rare fault. |
+| Stop enforcing the count | Rejected. Needless elections would pass on every machine. |
+| One thread on each CPU that measures how late it wakes | Chosen. It sees a hypervisor and a freeze, and explained 5 of the 6. On idle CPUs its longest delay was 12 to 80 ms. |
+| The sum of the leader's waits for a CPU | Failed. It is 1.8 to 2.7 s in 3 s on idle CPUs too, because each of thousands of wake-ups waits a little. |
+| **The mean of those waits** | Added for the sixth, a transfer after round trips of 43 ms. The scheduler prefers the sleeping thread, which saw nothing. The mean is 40 to 80 µs on idle CPUs, and 250 µs on contended ones without an election. The threshold of 300 µs was not tried on that failure. |
+
+On a machine that stalls all the time, the count is therefore not enforced. Failed appends and false deaths always are, and no scenario but `voters-on-small-links` had any.
+
+## Time
+
+The target of 15 minutes is missed. An idle cluster uses 0.4 CPUs, and one at 2,000 appends a second uses 3, of which `perf` shows a third in wake-ups. One thread for each member halves the first figure, but would no longer
+test concurrency. A rate of 300 saves only a fifth, because the voters commit as often as they can. Under contention the same scenarios use a third of the CPU time, so tighter packing would work, but it would make more elections justified.
