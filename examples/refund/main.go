@@ -80,7 +80,10 @@ func decideClaim(ctx context.Context, cluster *client.Client, claim client.Recor
 	requestID := fmt.Sprint(workerName, "/", conditions.Fence.Epoch, "/", claim.Offset)
 	var conflict error
 	for conflictVersion := uint64(0); ; {
-		payment, err := cluster.ReadLast(ctx, "payments", claim.Key)
+		payment, err := client.Record{}, client.ErrNotFound
+		if len(claim.Key) > 0 { // A claim without a key is rejected.
+			payment, err = cluster.ReadLast(ctx, "payments", claim.Key)
+		}
 		if err != nil && !errors.Is(err, client.ErrNotFound) {
 			return err
 		} else if conflict != nil && payment.Version == conflictVersion {

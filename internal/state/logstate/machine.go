@@ -45,6 +45,8 @@ type Machine struct {
 	// versionedTopics is replaced and never modified, so a ConditionView may read it without a lock.
 	versionedTopics map[string]bool
 	versions        keyversion.Store
+	// unregisteredTopics is empty below feature level 4.
+	unregisteredTopics unregisteredTopics
 	// trim is the decoded entry of TrimKey.
 	trim Trim
 	// summary is reusable memory for Apply.
@@ -141,7 +143,7 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		return verdictConditionFailed
 	case modificationIndex > record.Ticket.BaseIndex:
 		return verdictSuperseded
-	case record.Key == TrimKey && !m.permitsTrim(record.Value):
+	case record.Key == TrimKey && !m.permitsTrim(record.Value), m.unregisteredTopics.forbidsWrite(record.StateWrite):
 		return verdictConditionFailed
 	}
 	switch stored := m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.logPosition.Index}, !exists && record.Value != nil); {

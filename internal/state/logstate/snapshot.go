@@ -11,8 +11,8 @@ import (
 // Its version is the feature level, so a voter whose binary is too old for that refuses to start.
 //
 //	version u8 | log position | 256 deletion indexes uvarint | entries | evicted index uvarint |
-//	result count uvarint | (nonce u64, verdict u8, index uvarint)... in log order | topic ends..., from level 4 |
-//	keyversion.Store, if a topic is versioned
+//	result count uvarint | (nonce u64, verdict u8, index uvarint)... in log order |
+//	from level 4: unregistered topics bytes | topic ends... | keyversion.Store, if a topic is versioned
 func (m *Machine) Encode() []byte {
 	var encoder wire.Encoder
 	encoder.PutUint8(uint8(m.featureLevel))
@@ -28,6 +28,9 @@ func (m *Machine) Encode() []byte {
 		encoder.PutUint64(nonce)
 		encoder.PutUint8(uint8(stored.verdict))
 		encoder.PutUvarint(uint64(stored.index))
+	}
+	if m.featureLevel >= wire.FeatureLevel4 {
+		encoder.PutBytes(m.unregisteredTopics)
 	}
 	m.encodeAllTopicEnds(&encoder)
 	m.encodeVersions(&encoder)
@@ -69,6 +72,9 @@ func Decode(snapshot []byte) (*Machine, error) {
 		m.results.add(nonce, decoded)
 	}
 	m.trim = FindTrim(m.entries[TrimKey])
+	if level >= wire.FeatureLevel4 {
+		m.unregisteredTopics = decodeUnregisteredTopics(decoder)
+	}
 	m.decodeAllTopicEnds(decoder)
 	m.decodeVersions(decoder)
 	if err := decoder.Finish(); err != nil {

@@ -55,7 +55,10 @@ func (m *Machine) registerTopics(batch event.Batch) {
 			continue
 		}
 		if m.usages[findNamespace(TopicPrefix)].keyCount >= event.MaxAutomaticTopics {
-			return
+			if m.featureLevel >= wire.FeatureLevel4 {
+				m.unregisteredTopics.addName(name)
+			}
+			continue
 		}
 		created := service.Topic{PartitionCount: service.DefaultPartitionCount, FirstOffset: batch.FirstOffset()}
 		m.storeEntry(service.StateEntry{Key: TopicPrefix + name, Value: EncodeTopic(created), Version: batch.Index()}, true)

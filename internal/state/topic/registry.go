@@ -110,7 +110,10 @@ func (r *Registry) getOrInsertTopic(ctx context.Context, requested service.Topic
 	case err == nil:
 		return registered, true, nil
 	case errors.Is(err, problem.VersionConflict):
-		registered, err = r.GetTopic(ctx, requested.Name)
+		if registered, err = r.GetTopic(ctx, requested.Name); errors.Is(err, problem.NotFound) && requested.IsVersioned {
+			err = problem.Errorf(problem.VersionConflict, "topic %q cannot be versioned, because the log may have events of it from beyond the %d automatic topics; use another name",
+				requested.Name, event.MaxAutomaticTopics)
+		}
 	case errors.Is(err, problem.TooLarge):
 		err = problem.Errorf(problem.TooLarge, "topic %q exceeds the limit, which is %d topics for automatic creation, and %d in %d bytes for `quorlog topics create`",
 			requested.Name, event.MaxAutomaticTopics, logstate.MaxTopicKeys, logstate.MaxTopicBytes)
@@ -118,7 +121,7 @@ func (r *Registry) getOrInsertTopic(ctx context.Context, requested service.Topic
 	return registered, false, err
 }
 
-// insertTopic returns problem.VersionConflict if a writer or an event registers the name first.
+// insertTopic returns problem.VersionConflict if a writer or an event registers the name first, or if a versioned topic may have events.
 func (r *Registry) insertTopic(ctx context.Context, inserted service.Topic, maxTopicCount int) (service.Topic, error) {
 	if event.IsReservedTopic(inserted.Name) {
 		return service.Topic{}, problem.Errorf(problem.InvalidRequest, "the name %q is reserved for one of Kafka's internal topics; use another", inserted.Name)

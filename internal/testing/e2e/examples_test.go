@@ -57,7 +57,12 @@ func (c testCluster) requireSingleRefunds(command []string) {
 	})
 	var paused, worker *testProcess
 	for round := range roundCount {
-		appendEvents(fmt.Sprint("claims-", round), round*claimsPerRound, (round+1)*claimsPerRound, func(key []byte) client.Event { return client.Event{Topic: "claims", Key: key} })
+		appendEvents(fmt.Sprint("claims-", round), round*claimsPerRound, (round+1)*claimsPerRound, func(key []byte) client.Event {
+			if round == roundCount-1 && string(key) == "DE-70" {
+				key = nil // It is a repeated claim, so it is rejected with its key too.
+			}
+			return client.Event{Topic: "claims", Key: key}
+		})
 		worker = startProcess(t, command)
 		worker.waitForOutput("the claim for")
 		if round < roundCount-2 {
