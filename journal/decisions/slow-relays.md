@@ -83,5 +83,6 @@ A connection's goroutine now yields after each 20 ms of send times, if its block
 | Worst wait of the appends from the pause's last 100 ms | 330, 387, 321 | 710, 378, 374 |
 
 The worst wait falls by 110 to 230 ms. The second row flatters the third by about 40 ms, and we do not know why it differs. In the first pair the backlog drained more slowly.
-**At peak load the target is not confirmed.** On one machine the host withheld 200 to 2,200 CPU seconds in each run, and clients waited for seconds before the pause. One trial on
+**At peak load the target is missed.** On one machine, two runs added 1,253 and 1,323 ms, with 11 and 57 withheld CPU seconds. In the first, the median of the oldest appends waited 925 ms, so the miss is in the tail.
+An alternating comparison there was useless, because the host withheld 200 to 2,200 CPU seconds in each run. One trial on
 [noisy separate machines](../measurements/faults-on-separate-machines.md#zones-the-storm-and-2000-members) added 1,075 ms.

@@ -26,3 +26,34 @@ Each version used its own harness and Go client. In the first three of the six r
 No finished run had a failed append, a false death or a needless election.
 
 On the calm host, a killed leader added 134 and 130 ms, against 83 in v0.3.0's one run. That may be a regression, and is not traced.
+
+## A killed leader, traced
+
+We suspected the kernel, which frees a killed process's memory before it closes its sockets, and a larger leader. That was wrong. We polled `/proc` during `leader-killed`, and read the voters' logs.
+
+| Load | Version | Anonymous memory, MiB; on huge pages | Until the process is gone, ms | Longest gap, ms | Worst wait before; after, ms |
+|---|---|---|---|---|---|
+| Peak; 206 withheld CPU seconds with another scenario | v0.3.0 | 805; 766 | 23 | 44 | 59; 706 |
+| Peak; 6 and 37 withheld | `4fab0abe` | 815; 766 | 29, 42 | 60, 126 | 78; 156, and 279; 570 |
+| 60 gateways at 10,000 a second on 6 CPUs, alternately | v0.3.0 | 329 to 340 | 16, 13, 19 | 25, 19, 34 | 22; 59, and 25; 45, and 60; 101 |
+| | `4fab0abe`, but for later commits | 368 | 8, 21 | 28, 37, 52 | 52; 65, and 95; 185, and 44; 106 |
+
+Voters suspect the leader within 2 ms of its end, and a campaign starts up to 8 ms later, in both versions. The rest is the drain of the backlog through busy gateways.
+The one calm run at peak load added 78 ms and met the target. The small runs have gaps that are 3 to 18 ms longer than those of v0.3.0, so **a small regression is not excluded.** Nothing was changed for it.
+
+## Rolling restarts and idle connections
+
+Each is one run of `4fab0abe` with TLS, unless it lists more.
+
+| Load | Result | Target |
+|---|---|---|
+| `rolling-restart-all`, 60 gateways at 4,000 a second on 6 CPUs | Worst waits of 311 and 235 ms; every client ended on its gateway | Met |
+| The same with 100 gateways at 10,000 a second, which fills those CPUs; a somewhat earlier build | 1,267 ms, with no failed append | **Missed** |
+| The same at peak load on 32 cores; 31 withheld CPU seconds | 12.7 s, after 530 ms before the restarts; no failed append. The clients made 57,283 dials for 5,007 moves, and the harness reached its limit of descriptors in the second group. | **Missed** (hang-1620) |
+| 28,000 idle connections beside 8,000 a second through 40 gateways, on 6 CPUs | p99 of 12 and 11 ms, against 21, 11 and 40 without them | Met |
+| 241,000 idle connections beside peak load on 32 cores; 97 withheld CPU seconds | p99 of 115 and 117 ms, against 23, 34 and 37 | **Missed** |
+
+The idle connections came from 16 processes of `quorlog bench --rate 50 --producers 15063 --readers 0`, and each p99 is of a further `quorlog bench --rate 70000 --duration 6s`. That miss was not profiled.
+Those generators share the machine, and examine each connection ten times a second.
+
+The restart at peak load was not compared with a build without [pacing](../decisions/mass-reconnects.md#pacing-as-merged), which slows a saturated gateway's handshakes and may add dials. No earlier build finished it either.
