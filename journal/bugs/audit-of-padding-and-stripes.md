@@ -46,6 +46,14 @@ After each restore the log was equal, and 3,000 retries got their original offse
 | The leader's measure of packet loss missed all batches of a connection with stripes. | It read only the first socket's counters. | It sums all streams. `TestSegmentCountsIncludeTheStripes` fails without that. |
 | The page on erasure said that a trim past an event removes its bytes. | A later retry can leave them as padding, which clients of the whole log receive and skip. This follows from the code, and was not reproduced. | The pages on erasure and trims say to trim past the last retry. |
 
+## Two consumers that did not resume
+
+Sixteen further runs of `random_faults` with `REMOTE=1 SECURE=1` followed, twelve of them with 22 Kafka groups instead of 2. None lost an event or gave a wrong answer. Two failed with a stuck franz-go group. Both bugs are open, and have no case.
+
+- **hang-1700,** with `SEED=1713`. The coordinator came back at another address. FindCoordinator answered with its permanent node ID, and both consumers kept dialing the address
+  that their last Metadata had for that ID. They sent no Metadata in the remaining 80 s. A node ID that changes with the address would end that, but [loss-1](loss-1-kafkajs-empty-produce.md) came from such IDs, so it was not tried.
+- **hang-1701,** with `SEED=1707 GATEWAYS=8 FOLLOWERS=3 LOAD_FLAGS='-bulk 6000'`. Two of a group's four partitions stopped. No gateway had moved, but two followers had. The logs were not kept, and nine more runs of that seed passed.
+
 ## Only read, not run
 
 - A token that is limited to topics gets selected events and no stored batch, so no padding.
