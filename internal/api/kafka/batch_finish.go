@@ -167,13 +167,23 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 	case errors.Is(refusal, problem.PredecessorMissing) && pending.plan.IsFirst && first.After != "":
 		// A deposed leader may lack the predecessor, so only a confirmed absence is final.
 		if _, err := s.findRequest(ctx, first.After); errors.Is(err, problem.NotFound) {
-			if startOffset := s.Backend.GetStartOffset(); startOffset > 0 {
-				return &trimmedPredecessorError{startOffset}
-			}
-			return kafkaproducer.ErrPredecessorRejected
+			return s.refuseMissingPredecessor(pending)
 		}
 	}
 	return refusal
+}
+
+// refuseMissingPredecessor cannot tell a trimmed predecessor from one that another gateway still holds. Only the producer knows that.
+func (s *server) refuseMissingPredecessor(pending *pendingBatch) error {
+	switch startOffset := s.Backend.GetStartOffset(); {
+	case startOffset == 0, pending.quirks.has(quirkRenumbersPendingBatches):
+		return kafkaproducer.ErrPredecessorRejected
+	case pending.quirks.has(quirkResendsOldestBatchFirst):
+		pending.run.update(func(run *kafkaproducer.Run) { run.RecordTrimmedPredecessor(pending.plan.Sequences) })
+		return kafkaproducer.ErrPredecessorTrimmed
+	default:
+		return &trimmedPredecessorError{startOffset}
+	}
 }
 
 func (s *server) findRequest(ctx context.Context, requestID string) (event.Receipt, error) {

@@ -29,6 +29,8 @@ type pendingBatch struct {
 	run         *runOwner
 	// omitsAnswer means that the request has acks=0.
 	omitsAnswer bool
+	// quirks are those of the batch's request.
+	quirks quirkSet
 	// isFenced means that the producer has used a later epoch.
 	isFenced bool
 	// err is the answer to a batch that has failed. The responder may set it too.

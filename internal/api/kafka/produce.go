@@ -104,7 +104,7 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 	batches := make([]*pendingBatch, len(body.batches))
 	received.overlapBudget = lookupBudget{batchCount: len(batches)}
 	for i, produced := range body.batches {
-		pending := &pendingBatch{producedBatch: produced, omitsAnswer: body.acks == 0}
+		pending := &pendingBatch{producedBatch: produced, omitsAnswer: body.acks == 0, quirks: c.client.quirks}
 		selected, err := produce.filter.admitPartition(ctx, produced.topic, produced.partition)
 		err = cmp.Or(err, checkBatchBytes(selected.topic, len(produced.encoded)))
 		batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body), charge.refusal)

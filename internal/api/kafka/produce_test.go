@@ -263,6 +263,25 @@ func (r chainRecorder) AppendInChain(request event.Append, position chain.Positi
 	r.Append(request, deadline, callback)
 }
 
+func TestMissingPredecessorInATrimmedLogIsAnsweredForEachLibrary(t *testing.T) {
+	for softwareName, expected := range map[string]*kerr.Error{
+		javaSoftwareName: kerr.OutOfOrderSequenceNumber, "librdkafka": kerr.NotEnoughReplicas, franzSoftwareName: kerr.UnknownProducerID, "other": kerr.UnknownProducerID,
+	} {
+		config := newConfig(servicetest.NewLog())
+		config.Backend.GetLogStart = func() event.LogPosition { return event.LogPosition{EndOffset: 7} }
+		conn := dialNewServer(t, config)
+		conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: softwareName})
+		conn.sendBatch(testBatch{sequence: 5}, "a").expectProduceError(expected)
+		if retry := conn.sendBatch(testBatch{sequence: 5}, "a"); expected.Retriable {
+			retry.expectOffset(0)
+			conn.sendBatch(testBatch{sequence: 6}, "b").expectOffset(1)
+			conn.sendBatch(testBatch{sequence: 5}, "a").expectOffset(0)
+		} else {
+			retry.expectProduceError(expected)
+		}
+	}
+}
+
 func TestProducerContinuesAfterATrimOfItsLastBatch(t *testing.T) {
 	const startOffset = 7
 	log := servicetest.NewLog()

@@ -53,6 +53,8 @@ type Run struct {
 	hasSplitBatch bool
 	// checkedRange is that of the last RecordOverlapCheck. A retry inherits it.
 	checkedRange SequenceRange
+	// trimmedEnd is the sequence before which RecordTrimmedPredecessor has declared the batch trimmed. A retry inherits it.
+	trimmedEnd kafkastate.Sequence
 
 	// These fields are from the producer's entry, which was last confirmed for a batch that arrived at lastBatchTime.
 	storedFloor    kafkastate.Sequence
@@ -85,7 +87,7 @@ func NewRun(identity Identity, header Header, chainID uint64, previous *Run) Run
 	}
 	recordIndex := previous.recordCount - int64((previous.nextSequence.Wrap()-header.FirstSequence)&math.MaxInt32)
 	run.isRetry = recordIndex >= 0 && recordIndex <= previous.acknowledgedRecordCount
-	run.hasSplitBatch, run.checkedRange = previous.hasSplitBatch, previous.checkedRange
+	run.hasSplitBatch, run.checkedRange, run.trimmedEnd = previous.hasSplitBatch, previous.checkedRange, previous.trimmedEnd
 	// The successor of the rejected batch is sent again, and would find the other records' request ID.
 	if reuse := previous.failure; reuse.outcome == OutcomeReused && reuse.batch.EndSequence.Wrap() == header.FirstSequence {
 		run.failure = failure{outcome: OutcomeReused, batch: Batch{number: -1, EndSequence: reuse.batch.EndSequence}}
@@ -155,7 +157,7 @@ func (r *Run) PlanBatch(appends []event.Append) Plan {
 			appends[i].RequestID = r.identity.FormatRequestID(plan.Sequences.End) + suffix
 		}
 	}
-	if !r.hasSplitBatch {
+	if !r.hasSplitBatch && r.nextSequence != r.trimmedEnd {
 		appends[0].After = r.identity.FormatRequestID(r.nextSequence)
 	}
 	plan.IsUnordered = r.hasSplitBatch && plan.IsFirst && r.nextSequence > 0 && !r.isRetry
@@ -180,6 +182,9 @@ func (p Plan) CheckOrder(storedEnd kafkastate.Sequence) error {
 
 // RecordOverlapCheck spares a retry with these sequences the search for an overlap.
 func (r *Run) RecordOverlapCheck(checked SequenceRange) { r.checkedRange = checked }
+
+// RecordTrimmedPredecessor lets the retry of the batch with these sequences name no predecessor. That one must have been acknowledged.
+func (r *Run) RecordTrimmedPredecessor(refused SequenceRange) { r.trimmedEnd = refused.First }
 
 // RecordArrival takes the arrival time of a batch whose epoch is current.
 func (r *Run) RecordArrival(arrivalTime time.Time) { r.lastBatchTime = arrivalTime }
