@@ -16,6 +16,17 @@ func (c Config) checkAcceptance() error {
 	return nil
 }
 
+var errStateBehind = errors.New("this voter is rebuilding its replicated state, and writes no object or manifest meanwhile")
+
+// checkState precedes each write that depends on the replicated state. An empty state would start a second catalog,
+// and remove from the manifest the checkpoint from which the voters of a trimmed log take their state.
+func (c Config) checkState() error {
+	if c.IsStateBehind != nil && c.IsStateBehind() {
+		return errStateBehind
+	}
+	return nil
+}
+
 // guardedStore refuses the writes of a voter whose data directory may come from a copy of the cluster.
 // Reads continue, because a voter that catches up verifies and removes its old segments.
 type guardedStore struct {

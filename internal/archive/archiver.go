@@ -56,6 +56,8 @@ type Config struct {
 	VoterNames []string
 	// IsAccepted, unless nil, reports whether this voter may write to Store.
 	IsAccepted func() bool
+	// IsStateBehind, unless nil, reports whether this voter is rebuilding its replicated state.
+	IsStateBehind func() bool
 	// GetLogStart, unless nil, returns the last trimmed batch, which is in this voter's committed log.
 	GetLogStart func() event.LogPosition
 	// ReadAheadBytes bounds what is read ahead for all replays. Zero selects the default.

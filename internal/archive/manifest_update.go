@@ -59,6 +59,9 @@ func (a *Archiver) writeManifest(ctx context.Context, last Reference) error {
 		return nil
 	}
 	clusterID, manifest := a.voter.GetClusterID(), a.describeCluster()
+	if err := a.config.checkState(); err != nil {
+		return err
+	}
 	manifest.LastObject, manifest.UpdateTime = NewManifestObject(last), time.Now().UTC()
 	manifest.CommitEndOffset = a.voter.GetLeadership().Commit.EndOffset
 	if known := a.getConfirmedManifest().lastObject; known.EndIndex > last.End.Index {

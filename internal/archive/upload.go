@@ -15,6 +15,8 @@ import (
 	"github.com/quorlog/quorlog/internal/state/tokenstore"
 )
 
+var errRecordReplaced = errors.New("the archive's record has changed since the upload was planned")
+
 // runUploads needs no lock or lease. Voters that upload at the same time write valid objects, and
 // the condition on the record's version admits one of them.
 func (a *Archiver) runUploads(ctx context.Context) {
@@ -41,11 +43,12 @@ func (a *Archiver) runUploads(ctx context.Context) {
 // uploadObject returns nil once some voter has replaced record.
 func (a *Archiver) uploadObject(ctx context.Context, record Record) error {
 	batches, err := a.awaitDueBatches(ctx, record)
-	if err == nil {
-		_, err = a.readRecord()
-	}
-	if err != nil {
+	if err = cmp.Or(err, a.config.checkState()); err != nil {
 		return err
+	}
+	// record may be from a state that was behind until just now.
+	if current, err := a.readRecord(); err != nil || !current.isSameAs(record) {
+		return cmp.Or(err, errRecordReplaced)
 	}
 	writer := a.newWriter(a.voter.GetClusterID())
 	writer.throttle = &a.uploadThrottle

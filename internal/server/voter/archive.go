@@ -55,6 +55,7 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus) (*ti
 	t.archiver = archive.NewArchiver(archive.Config{
 		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.mesh.initialNames, Scheduler: host.Scheduler, Logger: c.logger,
 		IsAccepted: c.isVerified, GetLogStart: t.getLogStart, ReadAheadBytes: host.Config.Memory.ColdBatchBytes,
+		IsStateBehind: func() bool { return c.state.IsBehind() },
 	})
 	return t, err
 }
