@@ -16,8 +16,7 @@ A temporary probe listed each wait that used over 40% of its timeout, which find
 | Half of the small cases again, with freezes, up to 20 times slower | 7 of 240 | One was a [real regression](acknowledged-predecessors.md). Two were kafkajs uploads, which still fail at that speed. |
 | The other half after the changes, with freezes, on 11 CPUs | 0 of 239 | |
 
-Two failures of the first round have no known cause: `recover` found no waiting voter in `cursor_names_disable_status_and_recover`, and a read of a new fork printed nothing in
-`documented_copies_and_moves_work`, which did not check that read's exit code and now does. Both passed later.
+Two failures of the first round were [traced later](#two-unexplained-failures).
 
 ## The three failures of that machine
 
@@ -62,3 +61,61 @@ On a machine that stalls all the time, the count is therefore not enforced. Fail
 
 The target of 15 minutes is missed. An idle cluster uses 0.4 CPUs, and one at 2,000 appends a second uses 3, of which `perf` shows a third in wake-ups. One thread for each member halves the first figure, but would no longer
 test concurrency. A rate of 300 saves only a fifth, because the voters commit as often as they can. Under contention the same scenarios use a third of the CPU time, so tighter packing would work, but it would make more elections justified.
+
+## Independent review
+
+### Two unexplained failures
+
+Neither run kept its members' logs, so these are the causes of reproductions.
+
+- **A read of a new fork printed nothing.** We forked 52 times on two contended CPUs, with random pauses of up to 1.3 s, and read from every voter during and after each fork. All 657 reads that succeeded had every event.
+  One of the 260 that began after `cluster fork` failed, with exit code 1. The command waits only for a majority, that voter had no list of revoked tokens yet, and a new client does not retry this refusal (hang-1740).
+  The old case ignored the exit code. It now repeats a failed read, and the first that succeeds must be complete. The page says to wait for `/readyz`.
+  The client is unchanged, because `cluster create` builds its advice about `--credentials` on the immediate error.
+- **`recover` found no waiting voter.** With 6,000 cursors a status has 2 MB and takes 0.13 s, and the command gives each voter 2 s. Pausing the voter for 3.5 s gives the same message, which is true and safe. The case now repeats each command for 60 s.
+
+### Two observations
+
+- **Timestamps up to 9 s too low, and false clock warnings.** The manual allowed that only with a wrong clock, so it is an open bug, promise-1741. A pause does not advance the retained readings of other voters, which guards against a jump of the monotonic clock.
+  Those readings then outvote the fresh ones. The case `paused_voters_blame_correct_clocks` shows the warnings.
+- **A warning that outlasts an archive's outage.** It says that the checkpoint is not updated, which holds until an attempt succeeds, and attempts are up to a minute apart. No page promised otherwise, and one now says so.
+
+### The changed checks against their bugs
+
+Each of these cases still fails on a build that has its bug.
+
+| Build | Cases |
+|---|---|
+| `781a785` | `consumer_of_many_topics_*`, `producer_of_many_topics_*` (8,839 of the 20,000 acknowledgements in 120 s), `kafka_backlog_outlasts_overload` (581 refusals) |
+| `77cab5b0` | `tail_of_small_events_*`, `rebooted_voter_waits_for_a_full_disk`, `fast_path_keeps_a_client_that_does_not_read`, `librdkafka_consumer_of_idle_partition_fails` |
+| `0a4ae30d` | `large_kafkajs_send_never_completes_*`, `static_consumer_is_fenced_*` |
+| `3dc55e5a` | `read_errors_at_start_*`, `repairs_during_read_errors_*` |
+| `6770b13f` | `cursor_names_disable_status_and_recover`, with its repeated commands |
+| `1742ff06` | `large_kafkajs_sends_refuse_each_other`, `lost_object_fails_key_tail_with_until` |
+| `a2b22ed9`; `d01806d9`; `63ca2c90` | `kafkajs_large_first_send_*`; `compressed_kafkajs_send_*`; `kafka_fleet_with_one_client_id_*` |
+| `d676b875`; `e47d22aa` | `kafka_upload_without_acks_loses_records`; the same `*_beside_failed_topic` |
+
+These were judged only by reading, and are as strict as before:
+
+- A required rate that became a wait, as in `held_appends_exceed_the_memory_limit` and `index_rebuild_fills_disk`, gives the same load wherever the old set-up succeeded.
+- The cases that need a page cache or a block device mount their own image, and `test` runs the Go tests on the disk. Only `random-on-disk` now runs a scenario with a real fsync.
+- The load's early start for `since` admits only what the manual does, and skips no event.
+- The Go tests of [the search for flaky tests](test-stress.md), apart from those below. Three tests were deleted together with the behavior that they tested.
+
+### What is weaker
+
+| Check | What can pass now | What still fails |
+|---|---|---|
+| Counts of elections, and `expectOutcome` | The excuse shows that some CPU was late, and not that the leader was silent for long enough. With the pause timeout halved, `leader-pauses` had three needless elections and **passed** on oversubscribed CPUs, whose longest stall was 97 ms. An excused planned election also admits one further election. | A planted transfer of a healthy leader failed 4 of 4 runs on moderately loaded CPUs, where no excuse held at any time. The halved timeout fails five tests of `detect/failover`, and a halved `minPauseDuration` one of `detect/slowleader`. They use a fake clock. |
+| `reconnect_storm_drains` | A recovery of 60 to 240 s with idle gateways | A storm that saturates them |
+| `kafka_backlog_outlasts_overload` | A slow drain without refusals | The refusals of hang-742 |
+| The three `intermittent` cases | A gateway with 3,000 connections, or a leader with 9,000, that exceeds its memory limit before any fault | Nothing in CI |
+| The cases with longer waits | A result that is right but 3 to 9 times later | The table above |
+| `TestLeaderPauseCausesNoResendOrRedial` | A resend or a redial that also delays the append beyond 1.15 s | One without that delay |
+| `TestRotationOfEveryKeyUnderLoadFailsNoAppend` | A rotation that causes retried refusals with `overloaded` or `predecessor_missing` | Any other refusal, and any failed append |
+| `TestAppendsLeaveALateServer` | A threshold of up to 4 s in a real connection | The threshold itself, with a fake clock |
+
+We tightened none of them. Each stricter rule that we considered needs a threshold on the machine's delays or speed, which is what failed before.
+
+`voters-on-small-links` lost nothing, but guards little. With forwarding disabled it passes at both the new and the old rate, although appends wait for over 20 s.
+The simulator's `TestLinksOfThreeCopiesHoldTheLoadThroughFaultsOfOtherVoters` fails.

@@ -28,7 +28,11 @@ def check_operator_commands():
         return send_http(gateway, cluster.admin_token, "POST", "/v1/events", b"data", {"Idempotency-Key": request_id})[0] in (200, 201)
 
     def run_checked_command(*arguments):
-        if (result := cluster.run_admin_command(*arguments)).returncode:
+        """Repeat the command, which gives each voter only 2 s for a status with all these cursors."""
+        deadline = time.monotonic() + 60
+        while (result := cluster.run_admin_command(*arguments)).returncode and time.monotonic() < deadline:
+            time.sleep(1)
+        if result.returncode:
             failures.append(f"`{' '.join(arguments)}` exited with {result.returncode} ({get_last_line(result.stderr)[:90]})")
 
     require(try_append("before"), "the cluster refused an append before the fault")
@@ -37,7 +41,7 @@ def check_operator_commands():
     leader = cluster.find_leader()
     rebooted, *lost = [voter for voter in cluster.voters if voter is not leader][:3]
     stop_members(lost)
-    require(poll_until(lambda: try_append("with-three-voters"), 10), "three voters refused an append")
+    require(poll_until(lambda: try_append("with-three-voters"), 60), "three voters refused an append")
     rebooted.process.terminate()
     rebooted.process.wait(60)
     rebooted.replace_runtime_directory()
@@ -45,8 +49,8 @@ def check_operator_commands():
     wait_until(lambda: rebooted.get_status().get("accepted_attestation"), f"{rebooted.name} to wait for an attestation")
     time.sleep(4)  # A restarted member holds admin requests for its first 3 s.
     run_checked_command("recover", "--attest-not-restored")
-    if not poll_until(lambda: try_append("after"), 20):
-        failures.append("appends did not resume within 20 s of the attestation")
+    if not poll_until(lambda: try_append("after"), 60):
+        failures.append("appends did not resume within 60 s of the attestation")
     expect(not failures, f"with {CURSOR_COUNT - len(problems)} accepted cursors: {'; '.join(failures)}")
     return f"all commands worked with {CURSOR_COUNT - len(problems)} accepted cursors, and appends resumed"
 

@@ -6,9 +6,10 @@ import shutil
 import signal
 import ssl
 import threading
+import time
 from pathlib import Path
 
-from harness import QUORLOG, Cluster, are_ready, expect, run_case, run_command, run_required, start_members, stop_members, wait_until
+from harness import QUORLOG, SETUP_TIMEOUT_SECONDS, Cluster, are_ready, expect, run_case, run_command, run_required, start_members, stop_members, wait_until
 from lib_pages import add_quorlog_to_path, list_blocks, run_block
 
 
@@ -28,6 +29,15 @@ def run_client(address, *arguments, credentials_directory="quorlog-credentials")
     return run_command(QUORLOG, *arguments, "--servers", address, "--credentials", f"{credentials_directory}/admin")
 
 
+def read_fork(voter):
+    """Return the output of the first read that succeeds. `cluster fork` waits only for a majority, so voter may refuse at first."""
+    deadline = time.monotonic() + SETUP_TIMEOUT_SECONDS
+    while (result := run_client(voter.address, "read")).returncode:
+        expect(time.monotonic() < deadline, f"`read` on the fork exited with {result.returncode}: {result.stderr}")
+        time.sleep(0.2)
+    return result.stdout
+
+
 def check_staging_copy(production):
     create_credentials, copy_voter, fork, store_id, check_result = list_blocks("staging-copy.md")
     staging = plan_site("staging", "10.0.8", "staging-credentials")
@@ -39,7 +49,9 @@ def check_staging_copy(production):
         original.start_process()
         wait_until(original.is_ready, f"{original.name} to be ready")
     start_members(staging.voters)
-    expect("first" in run_block("\n".join([fork, store_id, check_result])), "the staging copy lacks production's event")
+    run_block("\n".join([fork, store_id]))
+    wait_until(lambda: are_ready(staging.voters), "the staging voters to be ready")
+    expect("first" in run_block(check_result), "the staging copy lacks production's event")
     staging.id = Path("staging-credentials/admin/cluster-id").read_text().strip()
     staging.members[5].start_process()
     wait_until(lambda: are_ready(staging.members), "staging to be ready")
@@ -75,9 +87,7 @@ def check_moves(production):
             shutil.copytree(previous.data_directory, voter.data_directory)
         start_members(new_voters := site.voters)
         run_block(command)
-        result = run_client(new_voters[0].address, "read")
-        expect(result.returncode == 0, f"`read` on the fork exited with {result.returncode}: {result.stderr}")
-        events = result.stdout.split()
+        events = read_fork(new_voters[0]).split()
         expect(events == ["first", *(f"event-{index}" for index in range(len(results)))], f"the fork has {len(events)} events, expected {len(results) + 1}")
         stop_members(new_voters, signal.SIGTERM)
 
