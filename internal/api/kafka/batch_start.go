@@ -126,6 +126,9 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 		current.Quota = nil // See waitForQuota.
 		pending.appendBytes += len(current.Payload) + appendOverheadBytes
 	}
+	if err := pending.checkVersionedBatch(); err != nil {
+		return err
+	}
 	if err := c.checkOrder(pending); err != nil {
 		return err
 	}

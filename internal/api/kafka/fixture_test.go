@@ -151,6 +151,8 @@ type testBatch struct {
 	epoch      int16
 	sequence   int32
 	unixMilli  int64
+	// headers are on every record.
+	headers []kmsg.Header
 }
 
 // buildRequest takes each record as VALUE or as REQUEST_ID=VALUE.
@@ -160,7 +162,10 @@ func (b testBatch) buildRequest(records ...string) *kmsg.ProduceRequest {
 	}
 	for _, text := range records {
 		parts := strings.Split(text, "=")
-		record := kmsg.Record{Value: []byte(parts[len(parts)-1])}
+		record := kmsg.Record{Value: []byte(parts[len(parts)-1]), Headers: slices.Clone(b.headers)}
+		if b.headers != nil {
+			record.Key = record.Value
+		}
 		for _, requestID := range parts[:len(parts)-1] {
 			record.Headers = append(record.Headers, kmsg.Header{Key: kafkarecord.RequestIDHeader, Value: []byte(requestID)})
 		}
