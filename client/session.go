@@ -100,6 +100,9 @@ func (s *session) startCall(request *clientproto.Request, handler replyHandler) 
 
 // queueCall does not block. After an error, no byte of request has left the process and handler is not called.
 func (s *session) queueCall(request *clientproto.Request, handler replyHandler) error {
+	if err := request.CheckConditionSupport(s.conn.Version()); err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isAbandoned {

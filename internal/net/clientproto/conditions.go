@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
@@ -27,4 +28,16 @@ func decodeConditions(decoder *wire.Decoder) event.EncodedConditions {
 		decoder.Failf("the append's conditions are empty or invalid: %v", err)
 	}
 	return conditions
+}
+
+// CheckConditionSupport refuses a request that uses conditions if the member's version is too old to decode it.
+func (r *Request) CheckConditionSupport(version wire.Version) error {
+	if version >= wire.Version4 {
+		return nil
+	}
+	if r.Kind == KindAppend && r.Append.IsConditional() || r.Read.IsLast || r.Topic != nil && r.Topic.IsVersioned || r.Kind >= KindStartWriter && r.Kind <= KindListWriters {
+		return problem.Errorf(problem.InvalidRequest, "conditions, writers, versioned topics and reads of a key's last event need wire version %d, and the member has %d; "+
+			"upgrade the members that `quorlog status` names", wire.Version4, version)
+	}
+	return nil
 }
