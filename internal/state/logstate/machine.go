@@ -116,6 +116,10 @@ func (m *Machine) Apply(batch event.Batch) error {
 	if previousLevel < wire.FeatureLevel4 && m.featureLevel >= wire.FeatureLevel4 {
 		m.startCountingAll(batch.FirstOffset())
 		m.recountPatterns()
+		// Earlier levels have not recorded the names that found the registry full.
+		if m.hasMaxAutomaticTopics() {
+			m.unregisteredTopics.addAllNames()
+		}
 	}
 	m.registerTopics(batch)
 	m.countEvents(batch)

@@ -54,14 +54,23 @@ func (m *Machine) registerTopics(batch event.Batch) {
 		if _, exists := m.entries[TopicPrefix+name]; exists {
 			continue
 		}
-		if m.usages[findNamespace(TopicPrefix)].keyCount >= event.MaxAutomaticTopics {
-			if m.featureLevel >= wire.FeatureLevel4 {
-				m.unregisteredTopics.addName(name)
-			}
-			continue
+		if !m.registerTopic(name, batch) && m.featureLevel >= wire.FeatureLevel4 {
+			m.unregisteredTopics.addName(name)
 		}
-		created := service.Topic{PartitionCount: service.DefaultPartitionCount, FirstOffset: batch.FirstOffset()}
-		m.storeEntry(service.StateEntry{Key: TopicPrefix + name, Value: EncodeTopic(created), Version: batch.Index()}, true)
-		m.startCounting(TopicPrefix+name, 0)
 	}
+}
+
+// registerTopic also fails if topics with long configs have used MaxTopicBytes.
+func (m *Machine) registerTopic(name string, batch event.Batch) (isRegistered bool) {
+	if m.hasMaxAutomaticTopics() {
+		return false
+	}
+	created := service.Topic{PartitionCount: service.DefaultPartitionCount, FirstOffset: batch.FirstOffset()}
+	stored := m.storeEntry(service.StateEntry{Key: TopicPrefix + name, Value: EncodeTopic(created), Version: batch.Index()}, true)
+	m.startCounting(TopicPrefix+name, 0)
+	return stored == verdictApplied
+}
+
+func (m *Machine) hasMaxAutomaticTopics() bool {
+	return m.usages[findNamespace(TopicPrefix)].keyCount >= event.MaxAutomaticTopics
 }

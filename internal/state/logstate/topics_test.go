@@ -78,3 +78,23 @@ func FuzzDecodeTopic(f *testing.F) {
 		}
 	})
 }
+
+func TestTopicWithEventsFromBeforeLevel4CannotBecomeVersioned(t *testing.T) {
+	for otherCount, expected := range map[int]error{event.MaxAutomaticTopics: problem.VersionConflict, event.MaxAutomaticTopics - 2: nil} {
+		m := newTestMachine(t)
+		var names []string
+		for number := range otherCount {
+			names = append(names, fmt.Sprint("scans-", number))
+		}
+		m.commitEvents(names...)
+		if expected != nil {
+			m.commitEvents("payments")
+		}
+		draft := event.UnencodedBatch{Term: 1, FeatureLevel: wire.FeatureLevel4}
+		if err := m.Apply(draft.Encode(event.CodecNone).AttachTo(m.LogPosition())); err != nil {
+			t.Fatal(err)
+		}
+		m.commitRecords(nil, m.newTopicCreation("unversioned", 1))
+		m.commitRecords(expected, m.newRecord(TopicPrefix+"payments", EncodeTopic(service.Topic{PartitionCount: 1, IsVersioned: true})))
+	}
+}

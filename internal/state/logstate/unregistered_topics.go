@@ -14,7 +14,7 @@ import (
 const unregisteredTopicBytes = 8 << 10
 
 // unregisteredTopics has a bit for the hash of each topic with an event that could not register it, from feature level 4 on.
-// It is empty until the first.
+// It is empty until the first, and full if the registry was full before that level.
 type unregisteredTopics []byte
 
 func locateTopicBit(name string) (index uint64, mask byte) {
@@ -29,6 +29,8 @@ func (u *unregisteredTopics) addName(name string) {
 	index, mask := locateTopicBit(name)
 	(*u)[index] |= mask
 }
+
+func (u *unregisteredTopics) addAllNames() { *u = bytes.Repeat([]byte{0xff}, unregisteredTopicBytes) }
 
 // forbidsWrite reports whether write creates a versioned topic that may have events already, which would have no versions.
 func (u unregisteredTopics) forbidsWrite(write event.StateWrite) bool {

@@ -111,7 +111,8 @@ func (r *Registry) getOrInsertTopic(ctx context.Context, requested service.Topic
 		return registered, true, nil
 	case errors.Is(err, problem.VersionConflict):
 		if registered, err = r.GetTopic(ctx, requested.Name); errors.Is(err, problem.NotFound) && requested.IsVersioned {
-			err = problem.Errorf(problem.VersionConflict, "topic %q cannot be versioned, because the log may have events of it from beyond the %d automatic topics; use another name",
+			err = problem.Errorf(problem.VersionConflict, "topic %q cannot be versioned, because the log may have events of it from beyond the %d automatic topics; use another name, "+
+				"or another cluster if this one had that many topics before feature level 4",
 				requested.Name, event.MaxAutomaticTopics)
 		}
 	case errors.Is(err, problem.TooLarge):
