@@ -31,7 +31,8 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 		return err
 	}
 	lines := lineReader{decoders: h.backend.Resources.LineDecoders}
-	pipeline := newLinePipeline(h.backend, getCaller(request), getTimeout(request.Context()))
+	grant := auth.GetGrant(request.Context())
+	pipeline := newLinePipeline(h.backend, getCaller(request), func() *problem.Error { return h.checkUploadAccess(grant) }, getTimeout(request.Context()))
 	pipelineBytes := 0
 	body := newPacedBody(response, request, func(int) int { return cap(lines.line) + lines.reader.Size() + pipelineBytes })
 	defer body.memory.Release()
@@ -44,7 +45,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	var submission sync.WaitGroup
 	for group := lines.decodeGroup(); len(group) > 0; group = lines.decodeGroup() {
 		body.resetTimeout()
-		authorizeLines(auth.GetGrant(request.Context()), group)
+		authorizeLines(grant, group)
 		groupBytes := 0
 		for i := range group {
 			line := &group[i]
@@ -83,9 +84,23 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	return nil
 }
 
+// checkUploadAccess repeats the authorization of lines, which may have waited for their quota since.
+func (h *handler) checkUploadAccess(grant *auth.Grant) *problem.Error {
+	if h.serving.Err() != nil {
+		return errUploadInterrupted
+	} else if err := grant.Authorize(auth.ScopeAppend); err != nil {
+		return problem.Convert(err, problem.Unauthenticated)
+	}
+	return nil
+}
+
 func (h *handler) submitLines(pipeline *linePipeline, lines []decodedLine) {
 	for i, line := range lines {
 		pipeline.hasDependentLine = pipeline.hasDependentLine || line.request.After != ""
+		var accessFailure *problem.Error
+		if line.request.Quota != nil {
+			accessFailure = pipeline.checkAccess()
+		}
 		switch {
 		case pipeline.isFull():
 			pipeline.addRefusal(errTooManyResults)
@@ -93,6 +108,8 @@ func (h *handler) submitLines(pipeline *linePipeline, lines []decodedLine) {
 			pipeline.addRefusal(errUploadInterrupted)
 		case line.err != nil:
 			pipeline.addRefusal(problem.Convert(line.err, problem.InvalidRequest), line.statedIDs...)
+		case accessFailure != nil:
+			pipeline.addRefusal(accessFailure, line.request.RequestID)
 		case i+1 < len(lines):
 			pipeline.addAppend(&lines[i], lines[i+1].request.After == line.request.RequestID)
 		default:

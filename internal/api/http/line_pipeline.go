@@ -35,12 +35,6 @@ type pendingLine struct {
 	isSuccessor bool
 }
 
-// needsResend waits for the result, and reports whether the line was refused because of an earlier line.
-func (l pendingLine) needsResend() bool {
-	failure := l.waitForResult().failure
-	return l.isSuccessor && failure != nil && failure.Code == problem.PredecessorMissing
-}
-
 // linePipeline keeps a bounded window of lines in flight, and stores them in order. The lines in
 // flight form one chain, in which each also names the preceding one as its `after`.
 //
@@ -50,6 +44,8 @@ func (l pendingLine) needsResend() bool {
 type linePipeline struct {
 	backend service.Backend
 	caller  caller
+	// checkAccess fails once the upload's token has ended or the member is shutting down.
+	checkAccess func() *problem.Error
 	// timeout applies to the next line.
 	timeout time.Duration
 	results resultLog
@@ -66,6 +62,8 @@ type linePipeline struct {
 	hasDependentLine bool
 	// collectedCount counts the lines that have left the window since the last resend.
 	collectedCount int
+	// throttledSince is the time of the first resend for the quota since a line has passed it, or zero.
+	throttledSince time.Time
 
 	window      []pendingLine
 	windowBytes int
@@ -77,8 +75,8 @@ type linePipeline struct {
 	position chain.Position
 }
 
-func newLinePipeline(backend service.Backend, client caller, timeout time.Duration) *linePipeline {
-	return &linePipeline{backend: backend, caller: client, timeout: timeout, failedIDs: failedIDs{}, windowIDs: make(map[string]struct{})}
+func newLinePipeline(backend service.Backend, client caller, checkAccess func() *problem.Error, timeout time.Duration) *linePipeline {
+	return &linePipeline{backend: backend, caller: client, checkAccess: checkAccess, timeout: timeout, failedIDs: failedIDs{}, windowIDs: make(map[string]struct{})}
 }
 
 func (p *linePipeline) getHeldBytes() int {
@@ -175,7 +173,7 @@ func (p *linePipeline) addLine(line pendingLine) {
 // collectResults waits until the window holds at most lineCount lines and maxPipelinedBytes.
 func (p *linePipeline) collectResults(lineCount int) {
 	for len(p.window) > lineCount || p.windowBytes > maxPipelinedBytes {
-		if p.window[0].needsResend() {
+		for p.needsResend(p.window[0]) {
 			// resendLines may leave lines for a later call, and no new line may overtake those.
 			lineCount = 0
 			p.resendLines()
@@ -188,6 +186,9 @@ func (p *linePipeline) collectResults(lineCount int) {
 			p.last = pendingLine{}
 		}
 		result := oldest.waitForResult()
+		if result.failure == nil || result.failure.Code == problem.RequestIDConflict || result.failure.Code == problem.VersionConflict {
+			p.throttledSince = time.Time{}
+		}
 		if failure := result.failure; failure != nil && failure.Code != problem.OutcomeUnknown && failure.Code != problem.RequestIDConflict {
 			p.hasRefusedLine = true
 		}
@@ -202,17 +203,33 @@ func (p *linePipeline) collectResults(lineCount int) {
 	}
 }
 
+// needsResend waits for the result, and reports whether the line was refused because of an earlier line, or must wait longer for its quota.
+func (p *linePipeline) needsResend(line pendingLine) bool {
+	switch failure := line.waitForResult().failure; {
+	case failure == nil:
+		return false
+	case failure.Code == problem.QuotaExceeded:
+		return (p.throttledSince.IsZero() || time.Since(p.throttledSince) < maxQuotaWait) && p.checkAccess() == nil && !p.caller.isGone()
+	default:
+		return line.isSuccessor && failure.Code == problem.PredecessorMissing
+	}
+}
+
 // resendLines chains the successors of a failed line anew, so that it does not fail them too.
 func (p *linePipeline) resendLines() {
 	// A line in flight from the old chain could otherwise be stored in the middle of the new one.
 	for _, line := range p.window {
 		line.waitForResult()
 	}
+	if failure := p.window[0].waitForResult().failure; failure.Code == problem.QuotaExceeded {
+		p.throttledSince = cmp.Or(p.throttledSince, time.Now())
+		time.Sleep(min(failure.RetryDelay, maxQuotaRetryDelay))
+	}
 	// The limit follows the progress, or each of many failed lines would cause a resend of the whole window.
 	lineCount := min(len(p.window), max(minResentLines, 2*p.collectedCount))
 	p.last, p.collectedCount = pendingLine{}, 0
 	for i, line := range p.window[:lineCount] {
-		if !line.needsResend() {
+		if !p.needsResend(line) {
 			continue
 		}
 		// failedIDs lacks the results of the lines before i.

@@ -57,6 +57,10 @@ const (
 	lineOverheadBytes = 256
 	// minResentLines is the least number of lines that are resent together after a failed line.
 	minResentLines = 8
+	// maxQuotaWait is how long an upload resends lines while its quota admits none.
+	maxQuotaWait = time.Minute
+	// maxQuotaRetryDelay bounds the time in which a throttled upload does not notice a shutdown.
+	maxQuotaRetryDelay = 200 * time.Millisecond
 	// maxResultLogBytes holds at least 1.3 million receipts at offsets below 2^49.
 	maxResultLogBytes = 16 << 20
 )
