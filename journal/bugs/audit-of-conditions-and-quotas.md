@@ -48,7 +48,7 @@ Two effects remain. `POST /v1/appends` refused half of 8,000 lines at a quota of
 |---|---|---|
 | loss-1680 | At feature level 3, an upgraded leader acknowledged a cursor move that voters of v0.3.0 ignored. The next leader had the old offset. | The leader refuses conditions below level 4. |
 | wrong-1681 | After a restore, a move took an offset of the old log without the cluster's ID, and skipped events. | It has the guard of a cursor's save. |
-| wrong-1682 | Stored Kafka records got `INVALID_RECORD`: those with request IDs before a conflict in their batch, and the retry of a producer without idempotence. | Documented. A response has one code for a batch, and such a retry equals a rival's record. |
+| wrong-1682 | Stored Kafka records got `INVALID_RECORD`: those with request IDs before a conflict in their batch, and the retry of a producer without idempotence. | At first only documented; see [the later fixes](#later-fixes). A response has one code for a batch, and such a retry equals a rival's record. |
 | wrong-1683 | Beyond 1,000 topics, a name with events could become versioned. `last=1` then found none of them. | The replicated state has 8 KiB of such names' hashes, and refuses the creation. |
 | hang-1684 | The refund example exited at a claim without a key, on every start. | It rejects the claim. |
 | hang-1685 | A voter that had discarded its state uploaded from an empty catalog, and wrote a manifest without the checkpoint. If all had discarded theirs after a trim, no append was stored again. | A voter whose state is behind writes neither. |
@@ -61,3 +61,16 @@ The case of hang-1685 is a race, which the old code lost in 2 of 7 runs. The fir
 
 Peak load, power cuts, an archive in S3, tables of more than a few MiB, Java and kafkajs producers, and cursor moves against a running Kafka group.
 By the code, a restore also restores the writers' epochs, so an instance that a lost start had fenced can write again. Against a member of v0.3.0, a new Go client's conditions fail with "malformed encoding", which does not name the cause.
+
+
+## Later fixes
+
+A second engineer fixed what the audit had left open.
+
+| Problem | Fix | Rejected |
+|---|---|---|
+| wrong-1682 | Before it stores anything, a gateway refuses versioned records from a producer without idempotence, in a batch that request IDs split, or from kafkajs without a request ID. | Request IDs in place of idempotence: such a producer may resend a stored record in one batch with newer ones, and any refusal of that batch is wrong for it. Errors for single records: clients fail the batch's other records too. |
+| wrong-1820: a restore revived a fenced writer, and returned epochs twice. | The epochs of a restored or forked cluster have a base of 51 bits from its ID, so none of a related cluster holds. | Deleting the writers in the restore: later starts would still reuse indexes, and a fork writes no batch. A generation number: two restores of one source would share it. |
+| wrong-1821: a name with events from before feature level 4 could become versioned. So could one whose registration had failed at the topics' byte limit, which the review of wrong-1683 found. | If the registry is full at the rise to level 4, every name counts as used. Any failed registration records its name. | A search of the log, which would time out. The cost is that such a cluster gets no versioned topics. |
+| Conditions for a member of v0.3.0 failed with "malformed encoding". | The client refuses them before it sends, and names the upgrade. That release's HTTP API refuses all three parameters and fields as unknown. | |
+| An upload above its quota lost half of its lines to `quota_exceeded`. | It resends those lines as it resends the successors of a failed one, and authorizes them again. | A smaller window, which fails again when several uploads share a token. |

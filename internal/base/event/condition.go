@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
@@ -12,6 +14,17 @@ import (
 type Fence struct {
 	Name  string `json:"name"`
 	Epoch uint64 `json:"epoch"`
+}
+
+// GetWriterEpoch returns the epoch that a writer's start in the batch with index has in this cluster, or 0 for index 0.
+//
+// A restored or forked cluster reuses indexes, and may lack its parent's last starts. Its epochs therefore have
+// a base from its ID, so no epoch of a related cluster holds in it. They stay below 2^53, which JavaScript represents exactly.
+func (id ClusterID) GetWriterEpoch(index Index) uint64 {
+	if _, isRestored := id.GetRestoreOffset(); !isRestored || index == 0 {
+		return uint64(index)
+	}
+	return 1<<51 + xxh3.Hash(id[:])>>13 + uint64(index)
 }
 
 // CursorMove changes the next offset of the cursor with Name. The zero value is no move.

@@ -32,7 +32,7 @@ func (h *Host) newBackend(role Role) (_ service.Backend, runQuotas func(context.
 		backend.Inspector = cursorInspector{Inspector: adapter, addCursorStatus: role.AddCursorStatus}
 	}
 	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
-	backend.ConditionStore = conditionstore.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
+	backend.ConditionStore = conditionstore.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel, GetClusterID: h.Identity.ClusterID}
 	backend.SettingStore = setting.Store{State: h.State, Role: h.Config.Role, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.PartitionEndFinder = logstate.EndFinder{Uplink: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	cursors := cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}

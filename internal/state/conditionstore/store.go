@@ -26,6 +26,7 @@ type Store struct {
 	State           *logstate.Client
 	Log             service.CommitConfirmer
 	GetFeatureLevel func() wire.FeatureLevel
+	GetClusterID    func() event.ClusterID
 }
 
 // hasLevel4 first hears from a leader if it must, because a new member knows no level.
@@ -47,7 +48,7 @@ func (s Store) GetKeyVersion(ctx context.Context, topic string, key []byte) (ser
 	return s.State.GetKeyVersion(ctx, topic, key)
 }
 
-// StartWriter implements service.ConditionStore. The epoch is the version of the writer's key, so it is never used again, even after a deletion.
+// StartWriter implements service.ConditionStore. The epoch follows from the version of the writer's key, so it is never used again, even after a deletion.
 func (s Store) StartWriter(ctx context.Context, name string) (service.Writer, error) {
 	return s.writeWriter(ctx, name, false)
 }
@@ -78,7 +79,7 @@ func (s Store) writeWriter(ctx context.Context, name string, isDeletion bool) (w
 			record.Value = encoder.Buffer
 		}
 		index, err := s.State.WriteRecord(ctx, record)
-		written.Epoch = uint64(index)
+		written.Epoch = s.GetClusterID().GetWriterEpoch(index)
 		return err
 	})
 	return written, err
@@ -96,7 +97,7 @@ func (s Store) authorizeOwner(ctx context.Context, name string) (owner string, _
 	} else if err != nil {
 		return "", err
 	}
-	current, err := decodeWriter(entry)
+	current, err := s.decodeWriter(entry)
 	if err == nil && current.Owner != "" && current.Owner != grant.GetTokenName() && !grant.IsAdmin() {
 		err = problem.Errorf(problem.Forbidden, "writer %q belongs to the token name %q, and this token is %q; use another name, or have an admin run `quorlog writers delete`",
 			name, current.Owner, grant.GetTokenName())
@@ -109,15 +110,15 @@ func (s Store) ListWriters(ctx context.Context) ([]service.Writer, error) {
 	entries, err := s.State.ListState(ctx, logstate.WriterPrefix+auth.GetGrant(ctx).GetCursorPrefix())
 	writers := make([]service.Writer, len(entries))
 	for i := 0; i < len(entries) && err == nil; i++ {
-		writers[i], err = decodeWriter(entries[i])
+		writers[i], err = s.decodeWriter(entries[i])
 	}
 	return writers, err
 }
 
-func decodeWriter(entry service.StateEntry) (service.Writer, error) {
+func (s Store) decodeWriter(entry service.StateEntry) (service.Writer, error) {
 	decoder := wire.NewDecoder(entry.Value)
 	decoder.ReadVersion("writer", writerValueVersion)
-	decoded := service.Writer{Fence: event.Fence{Name: strings.TrimPrefix(entry.Key, logstate.WriterPrefix), Epoch: uint64(entry.Version)}, Owner: decoder.ReadString()}
+	decoded := service.Writer{Fence: event.Fence{Name: strings.TrimPrefix(entry.Key, logstate.WriterPrefix), Epoch: s.GetClusterID().GetWriterEpoch(entry.Version)}, Owner: decoder.ReadString()}
 	if err := decoder.Finish(); err != nil {
 		return decoded, fmt.Errorf("read writer %q: %w", decoded.Name, err)
 	}

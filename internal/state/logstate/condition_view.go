@@ -18,6 +18,8 @@ type ConditionView struct {
 	machine         *Machine
 	versionedTopics map[string]bool
 	hasRuns         bool
+	// getClusterID is nil unless a Replica has published the view. A leader knows its cluster's ID.
+	getClusterID func() event.ClusterID
 }
 
 // GetConditionView returns the view at LogPosition.
@@ -45,10 +47,14 @@ func (v *ConditionView) getEntry(key string) (service.StateEntry, bool) {
 	return v.machine.Get(key)
 }
 
-// GetEpoch returns the latest epoch of the writer with key, which is the index of the batch that started it, or 0.
+// GetEpoch returns the latest epoch of the writer with key, or 0.
 func (v *ConditionView) GetEpoch(key string) uint64 {
 	entry, _ := v.getEntry(key)
-	return uint64(entry.Version)
+	var clusterID event.ClusterID
+	if v.getClusterID != nil {
+		clusterID = v.getClusterID()
+	}
+	return clusterID.GetWriterEpoch(entry.Version)
 }
 
 // GetCursor takes a key under CursorPrefix.
@@ -60,6 +66,12 @@ func (v *ConditionView) GetCursor(key string) (_ CursorValue, exists bool) {
 // GetConditionView returns nil until the state has followed a batch of this voter's log, because
 // a checkpoint may be of another history. It does not block.
 func (r *Replica) GetConditionView() *ConditionView { return r.conditionView.Load() }
+
+func (r *Replica) publishConditionViewLocked() {
+	view := r.machine.GetConditionView()
+	view.getClusterID = r.config.GetClusterID
+	r.conditionView.Store(view)
+}
 
 // CheckLeaderLogPosition takes the first committed batch of a term that this voter leads. A checkpoint from before
 // this process cannot have that batch. Appends would otherwise wait for the state, and the state for the log to reach it.

@@ -213,7 +213,7 @@ func (r *Replica) applyBatches(machine *Machine, batches []event.Batch) (isIntac
 		r.replayBytes += len(batches[i]) + batchOverheadBytes
 	}
 	if len(batches) > 0 && machine == r.machine {
-		r.conditionView.Store(machine.GetConditionView())
+		r.publishConditionViewLocked()
 	}
 	return true
 }
@@ -261,7 +261,7 @@ func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
 	defer r.mutex.Unlock()
 	if r.fetchedRuns = nil; fetched.LogPosition().Index > r.machine.LogPosition().Index {
 		r.replaceMachineLocked(fetched)
-		r.conditionView.Store(fetched.GetConditionView())
+		r.publishConditionViewLocked()
 	}
 }
 

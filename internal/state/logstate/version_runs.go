@@ -74,7 +74,7 @@ func (r *Replica) executeJob(ctx context.Context, machine *Machine, job *keyvers
 	defer machine.viewMutex.Unlock()
 	machine.versions.CompleteJob(job, result)
 	if machine == r.machine && r.GetConditionView() != nil {
-		r.conditionView.Store(machine.GetConditionView())
+		r.publishConditionViewLocked()
 	}
 	return true
 }

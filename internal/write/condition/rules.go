@@ -73,11 +73,11 @@ func (c *Checker) checkFence(fence event.Fence) Verdict {
 	unapplied, isUnapplied := c.changes[subject{key: key}]
 	switch epoch := c.view.GetEpoch(key); {
 	case epoch > fence.Epoch:
-		return Verdict{Err: problem.NewPermanent(problem.Fenced, "it has epoch %d of writer %q, and epoch %d has started; stop this instance", fence.Epoch, fence.Name, epoch)}
+		return Verdict{Err: problem.NewPermanent(problem.Fenced, "it has epoch %d of writer %q, and a later start or a restore has replaced that with epoch %d; stop this instance", fence.Epoch, fence.Name, epoch)}
 	case isUnapplied:
 		return Verdict{WaitIndex: unapplied.index}
 	case epoch < fence.Epoch:
-		return refuseAppend(problem.Fenced, "writer %q was deleted, or has never had epoch %d; start the writer again", fence.Name, fence.Epoch)
+		return refuseAppend(problem.Fenced, "writer %q was deleted, or has never had epoch %d in this cluster; start the writer again", fence.Name, fence.Epoch)
 	}
 	return Verdict{}
 }
