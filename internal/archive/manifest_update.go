@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,8 +59,10 @@ func (a *Archiver) writeManifest(ctx context.Context, last Reference) error {
 	if !a.hasManifest() {
 		return nil
 	}
+	// The state may be installed or discarded while describeCluster reads it.
+	earlierError := a.config.checkState()
 	clusterID, manifest := a.voter.GetClusterID(), a.describeCluster()
-	if err := a.config.checkState(); err != nil {
+	if err := cmp.Or(earlierError, a.config.checkState()); err != nil {
 		return err
 	}
 	manifest.LastObject, manifest.UpdateTime = NewManifestObject(last), time.Now().UTC()
