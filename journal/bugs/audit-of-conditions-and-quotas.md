@@ -73,4 +73,5 @@ A second engineer fixed what the audit had left open.
 | wrong-1820: a restore revived a fenced writer, and returned epochs twice. | The epochs of a restored or forked cluster have a base of 51 bits from its ID, so none of a related cluster holds. | Deleting the writers in the restore: later starts would still reuse indexes, and a fork writes no batch. A generation number: two restores of one source would share it. |
 | wrong-1821: a name with events from before feature level 4 could become versioned. So could one whose registration had failed at the topics' byte limit, which the review of wrong-1683 found. | If the registry is full at the rise to level 4, every name counts as used. Any failed registration records its name. | A search of the log, which would time out. The cost is that such a cluster gets no versioned topics. |
 | Conditions for a member of v0.3.0 failed with "malformed encoding". | The client refuses them before it sends, and names the upgrade. That release's HTTP API refuses all three parameters and fields as unknown. | |
-| An upload above its quota lost half of its lines to `quota_exceeded`. | It resends those lines as it resends the successors of a failed one, and authorizes them again. | A smaller window, which fails again when several uploads share a token. |
+| An upload above its quota lost half of its lines to `quota_exceeded`. | It resends those lines as it resends the successors of a failed one, and authorizes them again. Three concurrent uploads stored all 8,000 lines in order, in 39.8 s at a quota of 200. | A smaller window, which fails again when several uploads share a token. |
+| The fix of hang-1685 checked the state only after it had built the manifest, so one from a state that was just replaced could pass. | It checks before and after. This was found by reading, and has no test. | |
