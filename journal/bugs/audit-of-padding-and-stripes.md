@@ -48,7 +48,7 @@ After each restore the log was equal, and 3,000 retries got their original offse
 
 ## Two consumers that did not resume
 
-Sixteen further runs of `random_faults` with `REMOTE=1 SECURE=1` followed, twelve of them with 22 Kafka groups instead of 2. None lost an event or gave a wrong answer. Two failed with a stuck franz-go group. Both bugs are open, and have no case.
+Sixteen further runs of `random_faults` with `REMOTE=1 SECURE=1` followed, twelve of them with 22 Kafka groups instead of 2. None lost an event or gave a wrong answer. Two failed with a stuck franz-go group. Both are [fixed](hang-1700-hang-1701-franz-go-keeps-stale-node-ids.md).
 
 - **hang-1700,** with `SEED=1713`. The coordinator came back at another address. FindCoordinator answered with its permanent node ID, and both consumers kept dialing the address
   that their last Metadata had for that ID. They sent no Metadata in the remaining 80 s. A node ID that changes with the address would end that, but [loss-1](loss-1-kafkajs-empty-produce.md) came from such IDs, so it was not tried.

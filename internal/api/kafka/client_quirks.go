@@ -18,6 +18,10 @@ const (
 	quirkKeepsReadReplica
 	// quirkStaysWithReplica means that a consumer retries a preferred replica that it cannot reach, for 10 to 30 minutes. See consumer_tracker.go.
 	quirkStaysWithReplica
+	// quirkNeedsListedReplica means that a consumer keeps a preferred replica that Metadata no longer lists, for 30 minutes or until the leader changes.
+	quirkNeedsListedReplica
+	// quirkIgnoresCoordinatorAddress means that the client takes only the node ID from FindCoordinator, and loads no metadata if it cannot dial that node.
+	quirkIgnoresCoordinatorAddress
 	// quirkRetriesSameBroker means that the client repeats a Metadata on one broker until that closes the connection.
 	quirkRetriesSameBroker
 	// quirkTakesOnlyBrokers marks a Metadata from whose response the client takes only the brokers, and only if it has no error.
@@ -127,6 +131,9 @@ var quirkTable = []struct {
 	{"franz-go and sarama", quirkStaysWithReplica, func(f *clientFingerprint) bool {
 		return f.softwareName == franzSoftwareName || f.softwareName == saramaSoftwareName
 	}},
+	{"franz-go", quirkNeedsListedReplica | quirkIgnoresCoordinatorAddress, func(f *clientFingerprint) bool {
+		return f.softwareName == franzSoftwareName
+	}},
 	{"segmentio/kafka-go", quirkMayBeKafkaGo, func(f *clientFingerprint) bool {
 		return f.isRequest(kmsg.Fetch, kafkaGoFetchVersion)
 	}},
@@ -195,12 +202,4 @@ func (q quirkSet) isKafkaGo(requested kmsg.FetchRequestTopicPartition) bool {
 // mayMatchWholeLog takes a Metadata for all topics. A pattern that matched event.WholeLogTopic would get each record twice.
 func (q quirkSet) mayMatchWholeLog(body *kmsg.MetadataRequest) bool {
 	return q.has(quirkMatchesInternalTopics) && (!q.has(quirkMarksPatternRequests) || !body.AllowAutoTopicCreation)
-}
-
-// convertNodeID returns the ID by which the client knows a broker. Short IDs need to be distinct only among the few brokers of one client.
-func (q quirkSet) convertNodeID(nodeID int32) int32 {
-	if nodeID <= FollowerNodeID || !q.has(quirkNeedsShortNodeIDs) {
-		return nodeID
-	}
-	return max(nodeID&(1<<24-1), FollowerNodeID+1)
 }

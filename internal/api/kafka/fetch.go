@@ -127,10 +127,13 @@ func (c *connection) failFetch(received *request, err error, results ...*fetchRe
 		gateways = c.topology.getTopology().selectGateways(c.getRoutingKey(received))
 	}
 	for _, result := range results {
-		if len(gateways) > 0 {
-			result.PreferredReadReplica = received.quirks.convertNodeID(gateways[0].NodeID)
-		} else {
+		switch {
+		case len(gateways) == 0:
 			result.ErrorCode = received.reportError(readErrors, err)
+		case received.quirks.has(quirkNeedsListedReplica):
+			result.PreferredReadReplica = leaderAliasNodeID
+		default:
+			result.PreferredReadReplica = c.getClientNodeID(received, gateways[0])
 		}
 	}
 }

@@ -69,13 +69,19 @@ func openListener(t testing.TB) net.Listener {
 	return listener
 }
 
-func startServer(t testing.TB, listener net.Listener, config Config) {
+// startServer returns a function that stops the server before the test ends.
+func startServer(t testing.TB, listener net.Listener, config Config) (stop func()) {
 	var serving sync.WaitGroup
 	config.Registry = metrics.NewRegistry()
 	started := newServer(config)
 	started.pauses.runTime = time.Now().Add(24 * time.Hour) // A pause of the test's own process would otherwise refuse a Fetch.
-	serving.Go(func() { started.serveListener(t.Context(), listener) })
+	ctx, cancel := context.WithCancel(t.Context())
+	serving.Go(func() { started.serveListener(ctx, listener) })
 	t.Cleanup(serving.Wait)
+	return func() {
+		cancel()
+		serving.Wait()
+	}
 }
 
 // testConn sends each request in its highest advertised version, unless version is set.

@@ -14,7 +14,7 @@ func (c *connection) serveFindCoordinator(ctx context.Context, received *request
 	const minKeyListVersion = 4
 	describe := func(ctx context.Context, groupName string) kmsg.FindCoordinatorResponseCoordinator {
 		found, err := c.findCoordinator(ctx, received, body.CoordinatorType, groupName)
-		if found.NodeID = received.quirks.convertNodeID(found.NodeID); err != nil {
+		if found.NodeID = c.getClientNodeID(received, found); err != nil {
 			found.NodeID, found.Port = -1, -1
 		}
 		return kmsg.FindCoordinatorResponseCoordinator{

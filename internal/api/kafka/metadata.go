@@ -15,6 +15,10 @@ import (
 func (c *connection) serveMetadata(ctx context.Context, received *request, body *kmsg.MetadataRequest) kmsg.Response {
 	topics := c.findRequestedTopics(ctx, received, body)
 	response, template := c.describeBrokers(received)
+	// An admin client loads the brokers without topics, and would get the groups of one gateway twice.
+	if len(topics) > 0 && received.quirks.has(quirkNeedsListedReplica) {
+		addLeaderAlias(response, &template)
+	}
 	response.AuthorizedOperations = clusterOperations.encodeOperations(received.grant, body.IncludeClusterAuthorizedOperations)
 	// All topics share one array of partitions.
 	var partitions []kmsg.MetadataResponseTopicPartition
@@ -64,7 +68,7 @@ func (c *connection) describeBrokers(received *request) (*kmsg.MetadataResponse,
 	clusterID := c.Backend.HistoryGuard.FindClusterID()
 	response, template := kmsg.NewPtrMetadataResponse(), kmsg.NewMetadataResponseTopicPartition()
 	for _, listed := range c.bypassUnreachableFollower(received, c.selectClientBrokers(received)) {
-		listed.NodeID = received.quirks.convertNodeID(listed.NodeID)
+		listed.NodeID = c.getClientNodeID(received, listed)
 		// A redirected client would keep sending its requests to this member.
 		isOmitted := received.hasStaleTopics && listed.name == c.Name && len(response.Brokers) > 0
 		if !isOmitted && !slices.Contains(template.Replicas, listed.NodeID) {

@@ -77,7 +77,7 @@ func TestConfluentClientsGetNodeIDsWhoseHighestByteIsZero(t *testing.T) {
 	if fullID < 1<<24 {
 		t.Fatalf("the gateway has node ID %d, expected one of over 24 bits", fullID)
 	}
-	for softwareName, expectedID := range map[string]int32{"confluent-kafka-python": fullID % (1 << 24), franzSoftwareName: fullID} {
+	for softwareName, expectedID := range map[string]int32{"confluent-kafka-python": fullID % (1 << 24), javaSoftwareName: fullID} {
 		conn := dialNewServer(t, newConfig(servicetest.NewLog()))
 		conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: softwareName})
 		response, leader := conn.fetchMetadata()

@@ -9,14 +9,9 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
-	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 )
-
-// FollowerNodeID stands for whichever follower is the client's, so that new metadata moves a
-// consumer. With an ID for each follower, franz-go retries a dead one for 30 minutes.
-const FollowerNodeID = 1
 
 // broker is a member that serves this API.
 type broker struct {
@@ -29,16 +24,6 @@ type broker struct {
 
 // topology is immutable. Gossip lists all its brokers as alive, except the unreachable ones.
 type topology struct{ gateways, followers, coordinators, unreachableGateways, unreachableFollowers []broker }
-
-// getNodeID gives a gateway a permanent ID. If a second ID names the address that kafkajs was
-// started with, kafkajs sends a Produce without its records.
-func getNodeID(member service.Member) int32 {
-	if member.Role == service.RoleFollower {
-		return FollowerNodeID
-	}
-	// Older Java clients name their coordinator connections by 2^31-1 minus the ID, so IDs stay below 2^30.
-	return max(int32(xxh3.HashString(member.Name)>>34), FollowerNodeID+1)
-}
 
 // selectAddressOwners keeps one member for each Kafka address; see getNodeID. It prefers one that is alive, and then a gateway.
 func selectAddressOwners(members []service.Member) (owners []service.Member) {
