@@ -115,3 +115,14 @@ func TestUnreadableHitOrdersNoSuccessorOfAPendingAppend(t *testing.T) {
 	h.finishLookups()
 	h.requireLog("x", "y")
 }
+
+func TestFirstAppendOfAChainNeedsItsPredecessor(t *testing.T) {
+	h := newHarness(t, GetDefaultLimits())
+	first := h.prepareChain("y")[0]
+	first.request.Append = newAppend("y", "x", "y")
+	h.submitCall(first)
+	h.finishLookups()
+	h.advanceTime(testTimeout - maxOrderMargin)
+	h.requireError(problem.PredecessorMissing, first)
+	h.requireLog()
+}
