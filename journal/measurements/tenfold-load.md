@@ -1,7 +1,7 @@
 # The tenfold load on the path of blocks
 
-**The target of 700,000 appends a second at a p99 of 50 ms is missed.** The cluster stores about 550,000 a second, and holds that under overload. It ran 450,000 for two minutes with no failed append, but with a p99 of 1.9 s.
-One TCP stream between two voters is the first limit, and machines whose hypervisors withhold cores make the tail.
+**The target of 700,000 appends a second at a p99 of 50 ms is missed.** The cluster ran 550,000 a second for two minutes, verified, with a p50 of 30 ms and a p99 of 120 ms. It had run 450,000 with a p99 of 1.9 s.
+One set of machines held 700,000 for 25 s. On two others that rate did not hold: the leader stores 650,000 to 750,000 a second once it has a backlog, and much less while its hypervisor withholds cores.
 
 ## The questions
 
@@ -18,13 +18,89 @@ With [blocks](../decisions/blocks.md), one 32-core machine no longer saturates t
 
 ## Method
 
+It is that of [the first table](where-the-time-goes.md), with `8d04e3bb`: five voters, 15 hosts with 40 gateways and a generator each, and twelve followers on machines of their own, all with 8 cores.
+The voters were the machines that had lost the least CPU time in the preceding runs. Each column is one run.
+
+    scripts/measure-host ... --separate-followers --rate 550000 --duration 132 --pause-leader-at 121 -- --timeout 60s --keys 1000000 --topics parcel-scans,payments
+
+The third column is `187e23dd` with counters, on another set of machines, where 24 hosts had 25 gateways each and twelve of them also a follower. Runs that ended with the load were not verified, and have only each host's figures for each second.
+
+## The limit
+
+An append takes 200 bytes in each of the leader's two copies, and 250 of each voter's disk. One append needs three round trips of 2 ms and a sync, so 6.5 ms.
+
+| Resource | Capacity | Appends a second |
+|---|---|---|
+| The leader's eight cores, with the kernel and the tunnel | [5.6 µs for an append at least](../decisions/leader-cpu.md#the-roofline); measured 7.8 in the third column, and 10.4 in the second | **1,400,000** |
+| [Four streams](../decisions/striping.md) to each of two voters | 150 to 200 MB/s each, with the hypervisor's load | 750,000 to 1,000,000 |
+
+## The table
+
+Times in the histograms of members are upper bounds, in powers of two. "Half, 90%, last" are over the hosts. Machine figures omit the first 5 s, and those of the second column include its pause.
+
+| Offered a second | 70,000 | **550,000** | 700,000, other machines | 700,000 |
+|---|---|---|---|---|
+| Length of the load | 14 s | **120 s**, and 12 s with a pause | 25 s | 14 s |
+| Stored a second | 70,000 | 549,000 | 697,000 | 667,000 |
+| Verified | Yes | Yes, 72.6 million receipts, none failed | No | No |
+| Time for the whole job; the limit is the load's length plus 0.01 s | 14.06 s | 137.2 s | Not finished | Not finished |
+| Connecting, ms: half, 90%, last | 146, 208, 230 | 133, 153, 175 | | |
+| From the load's end to its last receipt, ms | 18, 32, 41 | 786, 842, 5,161, with the pause's backlog | | |
+| Follower lag at p99, ms | 1, 85, 90 | 1,325, 6,864, 6,936 | | |
+| One append at the producer, ms: p50, p99, p99.9 | 14, 55, 93 | **30, 120, 156** before the pause | In a typical second, 25 and 51 on the median host, and a p99 of 240 on the worst | 622 and 1,857 in the last second |
+| Of that, from arrival at the gateway to its answer: p50, p99 | 16, 64 | 32, 2,048 with the pause | 32, 256 | 1,024, 1,024 for each attempt |
+| Of that, from the batch's proposal to its commit | 4, 16 | 16, 64 | 8, 64 | 32, 64 |
+| Of that, one synced write | 0.5, 4 | 1, 4 | 0.5, 4 | 1, 8 |
+| Leader's cores: computing; in the kernel, mostly sending; idle; withheld | 1.8; 2.1; 3.1; 0.9 | 3.4; 2.3; 2.1; 0.1 | 3.2; 2.2; 2.4; 0.0 | 4.0; 2.2; 1.7; 0.0 |
+| Leader's link, MB/s in and out; its disk's busy time | 44, 60; 34% | 136, 227; 27% | 150, 284; 31% | 148, 260; 29% |
+| Leader's process: its sequencing goroutine's cores; its share for compressing | | 0.37; 11% | 0.38; 8% | |
+| Another voter's cores, the same four, median | 0.4; 0.9; 6.5; 0.3 | 0.8; 1.4; 5.5; 0.2 | 0.7; 1.4; 5.4; 0.5 | 0.9; 1.4; 5.2; 0.4 |
+| A gateway host's cores, the same four, median | 0.7; 1.1; 5.0; 1.1 | 1.8; 1.7; 4.0; 0.3 | 1.3; 1.2; 3.8; 1.3 | 2.4; 2.1; 2.5; 0.6 |
+| A follower host's cores, the same four, median | 0.3; 0.4; 7.2; 0.2 | 0.6; 1.4; 4.8; 0.8 | 1.8; 2.4; 2.3; 1.2, with gateways | 0.6; 1.3; 5.1; 0.8 |
+
+**The pause** of 900 ms at 550,000 a second caused no election and failed no append. The median host's p99 was still 1.4 s after eleven seconds, so the target of a normal p99 after 5 s is **missed**.
+
+**Overload,** with timeouts of 2 s, for 12 s and not verified: 875,000 offered stored 707,000 a second, and 2,100,000 stored 747,000, from the third second on. There was no collapse and no election.
+At 875,000 the last three seconds fell to 640,000, so a longer run may be lower. At 2,100,000 the gateway hosts had 0.9 idle cores.
+
+### All other runs at these rates
+
+| Machines | Offered | Stored a second | Cores withheld from the leader |
+|---|---|---|---|
+| Those of the third column, with a larger window | 700,000 | 700,000 for 20 s | 0.1 to 0.7 |
+| The same, with separate followers | 700,000 | 690,000 for 7 s, then falling to 210,000 | 0.4, then up to 4.7 |
+| The same, with the default and the larger window | 900,000 | 32,000 to 595,000; 409,000 to 833,000 | 0.6 to 5.4; 0.2 to 3.2 |
+| An older processor, two choices of voters | 700,000 | 220,000 to 561,000, with a pause and no election; about 680,000 for 13 s, then 333,000 to 737,000 | 0.5 to 3.5; 0.1 to 3.8 |
+| Those of the table, two other choices of voters | 700,000 | About 680,000; about 660,000 | 0 to 1.3; 0.1 |
+| The same, `187e23dd` and then `8d04e3bb` | 700,000; 600,000 | About 350,000; about 410,000 | 1.6 to 3.2 |
+
+The last row was to show whether the later build is slower than that of the third column. The hypervisor spoiled it, so that question is **open**.
+
+## Why the last ones were last
+
+- **Waiting for the commit.** In 29 of the 120 seconds the median host had a p99 of at most 50 ms. In those that we inspected, commits took 6 to 8 ms on average, against 9 to 20 ms in the slower ones. Voters lost up to two cores in single seconds.
+- **Waiting for credit.** Once a backlog exists, the busiest producers wait 1 to 2 s, while one that sends little waits about 100 ms. The load starts at its full rate, and its first second leaves such a backlog.
+- **A slower machine.** The followers had the machines that lost the most, up to 4 cores, and one sent 436 MB/s to its children. Their target of 250 ms is missed. In the third column the worst hosts were mostly those with a follower, which sent up to 774 MB/s.
+
+## What stands in the way
+
+1. **A backlog lowers the capacity to about the target.** With one, the leader took 9.3 µs for an append and compressed for 12 to 17% of its time, because blocks get smaller, gateways bypass their relays, and frames lose appends. It still had 1.7 idle cores,
+   and stored more at 2,100,000 offered than at 700,000, so the credit probably holds it back too. [A larger window and queue](../decisions/leader-cpu.md#a-larger-window-and-queue-did-not-pay) gained nothing while hypervisors were busy, and were not compared on quiet machines.
+2. **A leader whose hypervisor withholds three to five cores keeps its role** while it is overloaded, although other voters lose none. Handing over would be worth more than any further microsecond.
+3. **Small blocks.** Without a backlog, 6% of the appends arrive uncompressed, about seven at a time. Each such piece between two frames costs its own frame, and together they take 8% of the leader's time.
+4. **The kernel and the tunnel** take two fifths of the leader's time, for 430 MB/s.
+
+## Before striping and padding
+
+### Method
+
 It is that of [the first table](where-the-time-goes.md), with one generator for both versions. Twelve load hosts were full at 520,000 a second: each had 0.7 idle cores, and its 50 gateways took 3.7.
 The table therefore has **twenty load hosts**, each with 30 gateways and a generator, and twelve of them with a follower.
 
 Hypervisors withheld up to 5 cores of a machine, and which machines they were changed within minutes. Of 29 machines we dropped the four that lost half of their CPU time in a test of 5 s, and made five good ones the voters.
 Each column is one run. Runs beyond the capacity were ended with the load, and so were not verified.
 
-## The limit
+### The limit
 
 An append takes 220 to 240 bytes into the leader, 204 in each copy out of it, and 265 of each voter's disk.
 
@@ -37,7 +113,7 @@ An append takes 220 to 240 bytes into the leader, 204 in each copy out of it, an
 
 One append needs three round trips of 2 ms and a sync, so 6.5 ms.
 
-## The table
+### The table
 
 Times in the histograms of members are upper bounds, in powers of two. "Half, 90%, last" are over the load hosts. Machine figures omit the first 5 s.
 
@@ -64,7 +140,7 @@ The twentieth had not finished its check four minutes after the load, and is mis
 
 **Peak load is no faster than with v0.3.0.** Its p50 was 2 to 9 ms higher in each second, with the same commit time, so members wait longer before they send.
 
-## Why the last ones were last
+### Why the last ones were last
 
 - **Waiting for the commit.** Most seconds of the long run had a p50 of 30 to 55 ms and a p99 of 50 to 110 ms. Five times, goodput fell to 310,000 to 400,000 for one to six seconds, and the backlog then drained at 500,000 to 570,000.
   Those episodes make the p99. The leader had idle cores on average, and sent two copies, so each commit needs both forwarders' streams, which were three quarters full.
@@ -72,9 +148,9 @@ The twentieth had not finished its check four minutes after the load, and is mis
 - **Followers: a slower machine.** The three that lagged 9 to 17 s lost 1.9 to 2.8 cores. The two that lagged least, 0.5 and 0.6 s, fed no other host. The target of 250 ms is missed.
   A late follower takes a second feed to compare, so a root of the tree sent 383 MB/s where two copies are 184.
 
-## What we changed
+### What we changed
 
-### A collapse once the leader is the limit
+#### A collapse once the leader is the limit
 
 The first trial hid it, because its load hosts were the limit. With 24 hosts, goodput at 700,000 offered fell to 160,000 within two seconds, in two runs of two. One of two runs at 500,000 collapsed after eight seconds.
 
@@ -91,12 +167,12 @@ The leader decoded about eight appends for each that it stored, in 347 MB/s. Its
 
 The leaders differed too much to compare the rates, but the bytes show the waste. We believe that gateways took the wait for a slow relay, and sent uncompressed copies directly. `b6214aa5` removes the wait.
 
-### Followers index keys without decompressing
+#### Followers index keys without decompressing
 
 The key index took 42% of a follower's CPU time, on one goroutine. A compressed batch of at least 128 events now lists its keys' hashes, in 6 bytes each.
 Indexing fell from 1.56 to 0.09 µs for an event. The log grows by 3%, which counts against the limit above. Smaller batches and small events have no list.
 
-### The batches in flight follow the round trip
+#### The batches in flight follow the round trip
 
 A partial batch waited until it had a quarter as many appends as were in flight, or as many on a leader with few threads. It is now also due after 2 ms, or a 24th of a commit.
 The window of 16 MiB grows to twice the bandwidth-delay product, up to 64 MiB. Our first rule, the bytes of the last 100 ms, let a queue raise it, and `TestGoodputIsFlatUnderOverload` refuted that.
@@ -114,17 +190,17 @@ With the leader in region B, 70 ms from A and 20 ms from C, at 140,000 a second 
 
 A commit takes one round trip. The best hosts of A and B are within the necessary time plus 50 ms at p99, and most hosts are not. An earlier run of the new code stored only about 100,000 a second, on a leader that lost 4.3 cores and kept its role.
 
-### A voter's group commit grows with its backlog
+#### A voter's group commit grows with its backlog
 
 Groups of 1 MiB would cap a voter with syncs of 8 ms at 130 MB/s. The limit now doubles up to 4 MiB while a backlog lasts. That is derived, and was not measured by itself.
 
-## What did not pay
+### What did not pay
 
 - **Two copies from a commit rate of 80 MB/s on,** as one more case in `updateCongestion`. It stored 575,000 against 547,000 at 700,000 offered, and 525,000 against 537,000 at 600,000.
   The [existing detection](../decisions/batch-forwarding.md) had already switched to two copies in each of those runs. A fixed rate would only be wrong on faster links.
 - **CUBIC instead of BBR** carried 164 against 152 MB/s on one stream, and changed nothing that we could see at 350,000 a second.
 
-## The same on better machines
+### The same on better machines
 
 `d860bc2a` ran with the same method on another set of machines, where one stream carried 179 MB/s. Every run was verified, and no append failed.
 
@@ -136,10 +212,3 @@ Groups of 1 MiB would cap a voter with syncs of 8 ms at 130 MB/s. The limit now 
 | 700,000 for 12 s | 672,000 | 101; 1,617 | 1.6; 0.1 |
 
 The capacity of 550,000 was therefore a property of the first machines. Here the leader's CPU time is the limit, and each core that its hypervisor withheld cost 73,000 appends a second.
-
-## What stands in the way
-
-1. One stream to each voter. Four carried 1.8 times as much, but the receiver must restore the order of the leader's messages. That is not built. The feed has the same limit.
-2. The leader's CPU, from about 750,000. It still compresses for 13 to 16% of its time, because a frame that loses an append, or that two batches share, is compressed again.
-3. Followers on starved hosts add load to their parents, and a voter that falls 32 MiB behind, which is 300 ms, leaves replication and catches up slowly.
-4. Waiting in gateways and relays. At 350,000 a second, a commit took 9 ms of a p50 of 55.
