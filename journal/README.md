@@ -43,6 +43,13 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [blocks](decisions/blocks.md): Blocks between members and the leader
 - [stated-flow-control](decisions/stated-flow-control.md): The leader states the credit, and members measure only their link
 - [leader-clients](decisions/leader-clients.md): One queue for a leader's own clients
+- [quotas](decisions/quotas.md): A token's rate across all gateways
+- [leader-cpu](decisions/leader-cpu.md): The leader's time for an append
+- [padding](decisions/padding.md): A duplicate stays in its sender's frame
+- [striping](decisions/striping.md): Several TCP streams for one connection
+- [gateway-rounds](decisions/gateway-rounds.md): A gateway serves its sockets in rounds, and reuses its memory
+- [acknowledged-predecessors](decisions/acknowledged-predecessors.md): The successor of an acknowledged append
+- [conditions](decisions/conditions.md): Versions of keys, fences and cursor moves
 
 ## Storage
 
@@ -158,3 +165,4 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [producer-waits](decisions/producer-waits.md): A load of default Go clients, and delay without netem
 - [package-tree](decisions/package-tree.md): Directories for the subsystems
 - [ci-queue](decisions/ci-queue.md): CI as one queue of jobs
+- [checks-on-a-slow-machine](decisions/checks-on-a-slow-machine.md): Cases and scenarios on a slow machine

@@ -372,3 +372,5 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [token-expiry-after-clock-step](token-expiry-after-clock-step.md): A cached grant outlived its expiry after a clock step
 - [unreadable-batch-passes-for-equal-history](unreadable-batch-passes-for-equal-history.md): An unreadable archived batch passed for an equal history
 - [hang-920-group-consumer-resumes-late](hang-920-group-consumer-resumes-late.md): A franz-go group consumer resumed late after an outage
+- [hang-1321-late-follower-adds-load](hang-1321-late-follower-adds-load.md): A follower without enough CPU time made itself later
+- [audit-of-padding-and-stripes](audit-of-padding-and-stripes.md): An audit of padding, stripes and the leader's new commit

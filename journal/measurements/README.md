@@ -22,4 +22,5 @@ Each entry has the figures of its time. [docs/performance.md](../../docs/perform
 - [failure-scenarios](failure-scenarios.md): Measuring failure detection and catch-up
 - [cost-of-fixes](cost-of-fixes.md): What the fixes after v0.2.0 cost at peak load
 - [one-machine-with-blocks](one-machine-with-blocks.md): Rates and waits on one machine, with blocks, beside v0.3.0
+- [conditions](conditions.md): The cost of conditions
 - [released-versions](released-versions.md): The manual's figures of v0.1.0 and v0.2.0
