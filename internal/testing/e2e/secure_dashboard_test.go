@@ -16,11 +16,14 @@ func (c testCluster) createTokenText(scope string) string {
 	return token
 }
 
+// submitToken returns when the reload that signs in has ended, because the earlier document's elements become invalid.
 func (p testPage) submitToken(token string) {
 	p.t.Helper()
 	p.waitForText("#sign-in", "needs a token")
 	p.enterText("#token", token)
+	p.MustEval(`() => { window.isBeforeSignIn = true; }`)
 	p.clickElement("#sign-in button")
+	p.waitForCondition(`!window.isBeforeSignIn && document.readyState === "complete"`)
 }
 
 // waitUntilSignedOut also requires that neither the document nor the tab's storage has any data.
