@@ -58,7 +58,16 @@ func (r *Replica) postponeCandidacy(delay time.Duration) {
 	r.election.candidacyAt = r.now.Add(delay + time.Duration(r.following.rank)*rankDelay)
 }
 
+// endLostCandidacy ends a campaign once a peer has committed a batch of its term, which only the winner can have written.
+// A candidate that cannot hear the winner would otherwise refuse the batches of its catch-up until the next term.
+func (r *Replica) endLostCandidacy() {
+	if e := &r.election; e.isCandidate && e.voteWritten == 0 && r.GetCatchUpTarget().Term >= r.state.Term {
+		e.isCandidate = false
+	}
+}
+
 func (r *Replica) tickElection() {
+	r.endLostCandidacy()
 	e := &r.election
 	if r.following.leader != NoVoter || e.voteWritten != 0 || !r.canCampaign() {
 		return

@@ -191,6 +191,23 @@ func TestOneCutLinkCausesNoElection(t *testing.T) {
 	})
 }
 
+// B and D campaign in one term. D wins, and B reaches only C, so no message of the winner ends B's candidacy.
+func TestCandidateThatIsCutFromTheWinnerCopiesCommittedBatches(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.kill()
+		requestsOfB := s.holdMessages(raft.KindVote, s.b, anyVoter)
+		s.network.cutBothWays(s.b.host, s.d.host)
+		s.startElection(s.b)
+		s.waitUntil("B campaigns", func() bool { return s.b.summary.Term == 2 })
+		s.holdMessages(raft.KindPreVote, s.b, anyVoter)
+		s.electLeader(s.d)
+		requestsOfB.stopCollecting()
+		s.commitAppend("in-term-2")
+		s.waitUntil("B copies the batch from the other voters", func() bool { return s.b.storesEvent("in-term-2") })
+		s.expectTerm(2)
+	})
+}
+
 func TestLeaderKillCostsExactlyOneTerm(t *testing.T) {
 	for name, isDetected := range map[string]bool{"connection refused": true, "silence": false} {
 		t.Run(name, func(t *testing.T) {
