@@ -63,7 +63,9 @@ var (
 	groupErrors = errorTable{defaultError: kerr.CoordinatorNotAvailable, byCode: map[problem.Code]*kerr.Error{
 		problem.Forbidden: kerr.GroupAuthorizationFailed,
 	}}
-	commitErrors = errorTable{defaultError: kerr.CoordinatorNotAvailable, byCode: map[problem.Code]*kerr.Error{
+	// The Java client 3.6 throws an exception from `poll` if an OffsetFetch gets COORDINATOR_NOT_AVAILABLE.
+	offsetFetchErrors = errorTable{defaultError: kerr.NotCoordinator, byCode: groupErrors.byCode}
+	commitErrors      = errorTable{defaultError: kerr.CoordinatorNotAvailable, byCode: map[problem.Code]*kerr.Error{
 		problem.Forbidden:      kerr.GroupAuthorizationFailed,
 		problem.InvalidRequest: kerr.OffsetOutOfRange,
 		problem.TooLarge:       kerr.InvalidCommitOffsetSize,

@@ -60,9 +60,9 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 		requested = listCommittedPartitions(received, groupName, cursors)
 	}
 	clamper := s.newCursorClamper(ctx, requested)
-	response := &kmsg.OffsetFetchResponse{ErrorCode: received.reportError(groupErrors, err)}
+	response := &kmsg.OffsetFetchResponse{ErrorCode: received.reportError(offsetFetchErrors, err)}
 	for _, topic := range requested {
-		errorCode := received.reportError(groupErrors, cmp.Or(err, received.authorizeTopic(topic.Topic)))
+		errorCode := received.reportError(offsetFetchErrors, cmp.Or(err, received.authorizeTopic(topic.Topic)))
 		var committed []uncountedCursor
 		response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: topic.Topic, Partitions: mapSlice(topic.Partitions, func(index int32) kmsg.OffsetFetchResponseTopicPartition {
 			result := kmsg.OffsetFetchResponseTopicPartition{Partition: index, Offset: noCommittedOffset, LeaderEpoch: -1, Metadata: new(""), ErrorCode: errorCode}
@@ -73,7 +73,7 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 					committed = append(committed, uncountedCursor{cursors[position].Cursor, event.Partition(index)})
 				} else {
 					// Java retries only after an error of the whole group.
-					result.ErrorCode = received.reportError(groupErrors, err)
+					result.ErrorCode = received.reportError(offsetFetchErrors, err)
 					response.ErrorCode = result.ErrorCode
 				}
 			}

@@ -12,13 +12,13 @@ SOURCE_PATH = Path(__file__).resolve().parents[1] / "programs/java_clients/Clien
 COOPERATIVE = "partition.assignment.strategy=org.apache.kafka.clients.consumer.CooperativeStickyAssignor"
 
 
-def start_java_clients(gateways, topic_pattern, *clients):
+def start_java_clients(gateways, topic_pattern, *clients, **options):
     """Each of clients is a comma-separated list of settings. All processes append their output to java.log."""
     require(shutil.which("java") and any(JAR_DIRECTORY.glob("kafka-clients-*.jar")), "java is not on PATH, or KAFKA_JAVA_DIRECTORY has no kafka-clients jar")
     Path("logging.properties").write_text("handlers=java.util.logging.FileHandler\njava.util.logging.FileHandler.pattern=java-library-%u.log\n"
                                           "java.util.logging.FileHandler.formatter=java.util.logging.SimpleFormatter\n")
     return start_process("java.log", "java", "-Xmx768m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Djava.util.logging.config.file=logging.properties",
-                         "-cp", f"{JAR_DIRECTORY}/*", SOURCE_PATH, ",".join(gateway.kafka_address for gateway in gateways), topic_pattern, *clients)
+                         "-cp", f"{JAR_DIRECTORY}/*", SOURCE_PATH, ",".join(gateway.kafka_address for gateway in gateways), topic_pattern, *clients, **options)
 
 
 def read_reports(kind, name_prefix=""):

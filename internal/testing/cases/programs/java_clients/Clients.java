@@ -3,7 +3,7 @@
 // One with a group.id consumes the topics that match. Any other produces to the topic TOPIC_PATTERN until the file "stop" exists.
 // The lines of the output are:
 //
-//   acknowledged NAME VALUE OFFSET     finished NAME COUNT     failed NAME ERROR
+//   acknowledged NAME VALUE OFFSET     finished NAME COUNT     failed NAME ERROR      waiting NAME
 //   record NAME VALUE OFFSET           assigned NAME COUNT     revoked NAME COUNT     committed NAME COUNT
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Scanner;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 public class Clients {
     static final long SEND_INTERVAL_MILLIS = 5;
     static final int KEY_COUNT = 50;
+    static final Scanner INPUT = new Scanner(System.in);
 
     public static void main(String[] arguments) {
         for (int index = 2; index < arguments.length; index++) {
@@ -48,11 +50,20 @@ public class Clients {
         }
     }
 
+    // With test.input=true, each record that is sent and each assignment waits for a line of the standard input.
+    static void waitForInput(Properties settings) {
+        if (settings.containsKey("test.input")) {
+            System.out.println("waiting " + settings.getProperty("client.id"));
+            INPUT.nextLine();
+        }
+    }
+
     // A value is NAME/KEY/SEQUENCE.
     static void produceRecords(String name, Properties settings, String topic) throws InterruptedException {
         int sequence = 0;
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             for (; !Files.exists(Path.of("stop")); sequence++) {
+                waitForInput(settings);
                 String key = name + "/" + sequence % KEY_COUNT, value = key + "/" + sequence;
                 producer.send(new ProducerRecord<>(topic, key, value), (result, error) -> System.out.println(
                     error == null ? "acknowledged " + name + " " + value + " " + result.offset() : "failed " + name + " " + error));
@@ -67,6 +78,7 @@ public class Clients {
         var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
         consumer.subscribe(topics, new ConsumerRebalanceListener() {
             public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+                waitForInput(settings);
                 partitions.forEach(consumer::position);
                 System.out.println("assigned " + name + " " + consumer.assignment().size());
             }
