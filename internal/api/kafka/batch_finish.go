@@ -34,15 +34,6 @@ func (e *conflictError) Error() string {
 
 func (*conflictError) Unwrap() error { return kerr.InvalidRecord }
 
-// trimmedPredecessorError is Kafka's answer after retention has removed a producer's last batch. Clients then take a new epoch.
-type trimmedPredecessorError struct{ startOffset event.Offset }
-
-func (e *trimmedPredecessorError) Error() string {
-	return fmt.Sprintf("the preceding batch is not in the log, which is trimmed before offset %d; continue with a new epoch", e.startOffset)
-}
-
-func (*trimmedPredecessorError) Unwrap() error { return kerr.UnknownProducerID }
-
 // awaitBatches fills in each batch's err, or else its receipts and resends. The responder calls it in the order of the
 // requests. The resends of all partitions are compared together, because their originals are interleaved in the log.
 func (s *server) awaitBatches(ctx context.Context, batches []*pendingBatch) {
@@ -173,17 +164,14 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 	return refusal
 }
 
-// refuseMissingPredecessor cannot tell a trimmed predecessor from one that another gateway still holds. Only the producer knows that.
+// refuseMissingPredecessor cannot tell a trimmed predecessor from one that another gateway still holds, but a client retries a batch only once all earlier ones are answered.
+// A final error would make the client send the batch in a new epoch, although another gateway may yet store an earlier attempt.
 func (s *server) refuseMissingPredecessor(pending *pendingBatch) error {
-	switch startOffset := s.Backend.GetStartOffset(); {
-	case startOffset == 0, pending.quirks.has(quirkRenumbersPendingBatches):
+	if s.Backend.GetStartOffset() == 0 || pending.quirks.has(quirkRebuildsRetries) {
 		return kafkaproducer.ErrPredecessorRejected
-	case pending.quirks.has(quirkResendsOldestBatchFirst):
-		pending.run.update(func(run *kafkaproducer.Run) { run.RecordTrimmedPredecessor(pending.plan.Sequences) })
-		return kafkaproducer.ErrPredecessorTrimmed
-	default:
-		return &trimmedPredecessorError{startOffset}
 	}
+	pending.run.update(func(run *kafkaproducer.Run) { run.RecordTrimmedPredecessor(pending.plan.Sequences) })
+	return kafkaproducer.ErrPredecessorTrimmed
 }
 
 func (s *server) findRequest(ctx context.Context, requestID string) (event.Receipt, error) {

@@ -200,7 +200,8 @@ func (c *connection) startAppend(ctx context.Context, produce *pendingProduce, p
 	}
 	position.SkipsConflict = pending.plan.IsSplit
 	// The leader refuses an earlier epoch, which these request IDs do not show.
-	if pending.plan.IsSplit && pending.run.IsIdempotent() && c.Store.GetFeatureLevel() >= wire.FeatureLevel4 {
+	// After a trimmed batch, the epoch makes it record the sequences, so that it stores no earlier batch later.
+	if (pending.plan.IsSplit || pending.plan.FollowsTrimmedBatch) && pending.run.IsIdempotent() && c.Store.GetFeatureLevel() >= wire.FeatureLevel4 {
 		request.After = pending.run.IDPrefix
 	}
 	startTime, timeout := produce.received.arrivalTime, getAppendTimeout(c.unansweredBytes.Load(), produce.body.timeout)

@@ -53,11 +53,6 @@ const (
 	quirkMergesFetches
 	// quirkRetriesUnsupportedTransaction means that only an authorization error ends the search for a transaction coordinator. The client prints the message.
 	quirkRetriesUnsupportedTransaction
-	// quirkRenumbersPendingBatches means that UNKNOWN_PRODUCER_ID moves the batches in flight to a new epoch too, so a stored one is stored again.
-	// After OUT_OF_ORDER_SEQUENCE_NUMBER the client takes a new epoch only if the preceding batch is acknowledged.
-	quirkRenumbersPendingBatches
-	// quirkResendsOldestBatchFirst means that a run's first batch follows only acknowledged ones. For a retry, both of those errors are fatal.
-	quirkResendsOldestBatchFirst
 )
 
 func (q quirkSet) has(quirk quirkSet) bool { return q&quirk != 0 }
@@ -142,12 +137,6 @@ var quirkTable = []struct {
 	}},
 	{"librdkafka, whose bindings have many names", quirkSendsEpochZero, func(f *clientFingerprint) bool {
 		return f.softwareName != "" && f.softwareName != franzSoftwareName && f.softwareName != kafkaPythonSoftwareName
-	}},
-	{"Java", quirkRenumbersPendingBatches, func(f *clientFingerprint) bool {
-		return f.softwareName == javaSoftwareName
-	}},
-	{"librdkafka, only under its known names, because the order of another client's batches would break", quirkResendsOldestBatchFirst, func(f *clientFingerprint) bool {
-		return strings.Contains(f.softwareName, "rdkafka") || strings.HasPrefix(f.softwareName, confluentSoftwarePrefix)
 	}},
 	{"Confluent's bindings of librdkafka", quirkNeedsShortNodeIDs, func(f *clientFingerprint) bool {
 		return strings.HasPrefix(f.softwareName, confluentSoftwarePrefix)

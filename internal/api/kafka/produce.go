@@ -159,8 +159,6 @@ func buildProduceResponse(received *request, results []batchResult) (_ *kmsg.Pro
 		}
 		if conflicts, isConflict := errors.AsType[*conflictError](err); isConflict {
 			result.ErrorRecords = conflicts.records
-		} else if trimmed, isTrimmed := errors.AsType[*trimmedPredecessorError](err); isTrimmed {
-			result.LogStartOffset = int64(trimmed.startOffset)
 		}
 		if i == 0 || results[i-1].topic != finished.topic {
 			response.Topics = append(response.Topics, kmsg.ProduceResponseTopic{Topic: finished.topic})

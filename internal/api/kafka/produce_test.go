@@ -265,12 +265,15 @@ func (r chainRecorder) AppendInChain(request event.Append, position chain.Positi
 
 func TestMissingPredecessorInATrimmedLogIsAnsweredForEachLibrary(t *testing.T) {
 	for softwareName, expected := range map[string]*kerr.Error{
-		javaSoftwareName: kerr.OutOfOrderSequenceNumber, "librdkafka": kerr.NotEnoughReplicas, franzSoftwareName: kerr.UnknownProducerID, "other": kerr.UnknownProducerID,
+		javaSoftwareName: kerr.NotEnoughReplicas, "librdkafka": kerr.NotEnoughReplicas, franzSoftwareName: kerr.NotEnoughReplicas, "other": kerr.NotEnoughReplicas,
+		"": kerr.OutOfOrderSequenceNumber,
 	} {
 		config := newConfig(servicetest.NewLog())
 		config.Backend.GetLogStart = func() event.LogPosition { return event.LogPosition{EndOffset: 7} }
 		conn := dialNewServer(t, config)
-		conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: softwareName})
+		if softwareName != "" {
+			conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: softwareName})
+		}
 		conn.sendBatch(testBatch{sequence: 5}, "a").expectProduceError(expected)
 		if retry := conn.sendBatch(testBatch{sequence: 5}, "a"); expected.Retriable {
 			retry.expectOffset(0)
@@ -283,22 +286,22 @@ func TestMissingPredecessorInATrimmedLogIsAnsweredForEachLibrary(t *testing.T) {
 }
 
 func TestProducerContinuesAfterATrimOfItsLastBatch(t *testing.T) {
-	const startOffset = 7
 	log := servicetest.NewLog()
 	config, requests := newConfig(log), make(chan chain.Request, 3)
-	config.Backend.GetLogStart = func() event.LogPosition { return event.LogPosition{EndOffset: startOffset} }
+	config.Backend.GetLogStart = func() event.LogPosition { return event.LogPosition{EndOffset: 7} }
 	config.Backend.Appender = chainRecorder{log, requests}
 	conn := dialNewServer(t, config)
-	result := conn.roundTrip(testBatch{sequence: 5}.buildRequest("a")).(*kmsg.ProduceResponse).Topics[0].Partitions[0]
-	requireCode(t, result.ErrorCode, kerr.UnknownProducerID)
-	if refused := <-requests; result.LogStartOffset != startOffset || refused.Append.After == "" || refused.Position.FollowsCommitted() {
-		t.Fatalf("the refusal has the start offset %d, expected %d after a check of the predecessor", result.LogStartOffset, startOffset)
+	conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: javaSoftwareName})
+	conn.sendBatch(testBatch{sequence: 5}, "a").expectProduceError(kerr.NotEnoughReplicas)
+	if refused := <-requests; refused.Append.After == "" || refused.Position.FollowsCommitted() {
+		t.Fatalf("the refused batch has after %q at %+v, expected a check of the predecessor", refused.Append.After, refused.Position)
 	}
-	for sequence := range int32(2) {
-		conn.sendBatch(testBatch{epoch: 1, sequence: sequence}, "a").expectOffset(int64(sequence))
-		// Without `after`, a later batch would claim no sequences. Without the statement, it would depend on a trimmed request ID.
-		if sent, isLater := <-requests, sequence > 0; (sent.Append.After != "") != isLater || sent.Position.FollowsCommitted() != isLater {
-			t.Fatalf("batch %d has after %q at %+v, expected a committed predecessor only for the second", sequence, sent.Append.After, sent.Position)
+	for index := range int32(2) {
+		conn.sendBatch(testBatch{sequence: 5 + index}, "a").expectOffset(int64(index))
+		// Without `after`, a batch would claim no sequences. Without the statement, the second would depend on a request ID that a trim can remove.
+		sent, isLater := <-requests, index > 0
+		if _, isEpoch := event.ParseKafkaEpoch(sent.Append.After); sent.Append.After == "" || isEpoch == isLater || sent.Position.FollowsCommitted() != isLater {
+			t.Fatalf("batch %d has after %q at %+v, expected the epoch for the first and a committed predecessor for the second", index, sent.Append.After, sent.Position)
 		}
 	}
 }

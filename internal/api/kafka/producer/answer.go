@@ -14,7 +14,7 @@ var (
 	ErrPredecessorRejected = fmt.Errorf("the preceding batch is not in the log: %w", kerr.OutOfOrderSequenceNumber)
 	ErrOrderUnconfirmed    = fmt.Errorf("this gateway has not seen the preceding batch; send this one again once that is acknowledged: %w",
 		kerr.NotEnoughReplicas)
-	ErrPredecessorTrimmed = fmt.Errorf("a trim has removed the preceding batch; send this one again: %w", kerr.NotEnoughReplicas)
+	ErrPredecessorTrimmed = fmt.Errorf("the preceding batch is not in the log, which is trimmed; send this one again once that is acknowledged: %w", kerr.NotEnoughReplicas)
 	ErrSuccessWithheld    = fmt.Errorf("the batch is stored, but an earlier one was not acknowledged; send that one again first: %w",
 		kerr.RequestTimedOut)
 )

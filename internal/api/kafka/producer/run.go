@@ -138,6 +138,8 @@ type Plan struct {
 	IsSplit bool
 	// IsFirst means that this run has not appended the predecessor.
 	IsFirst bool
+	// FollowsTrimmedBatch means that the append names no predecessor, because of RecordTrimmedPredecessor.
+	FollowsTrimmedBatch bool
 	// IsUnordered means that neither `after` nor the chain orders this attempt. See CheckOrder.
 	IsUnordered bool
 	// MaxOverlapCount, unless 0, bounds the length of a stored batch that may start at the same sequence and end at another.
@@ -157,7 +159,8 @@ func (r *Run) PlanBatch(appends []event.Append) Plan {
 			appends[i].RequestID = r.identity.FormatRequestID(plan.Sequences.End) + suffix
 		}
 	}
-	if !r.hasSplitBatch && r.nextSequence != r.trimmedEnd {
+	plan.FollowsTrimmedBatch = !r.hasSplitBatch && r.trimmedEnd > 0 && r.nextSequence == r.trimmedEnd
+	if !r.hasSplitBatch && !plan.FollowsTrimmedBatch {
 		appends[0].After = r.identity.FormatRequestID(r.nextSequence)
 	}
 	plan.IsUnordered = r.hasSplitBatch && plan.IsFirst && r.nextSequence > 0 && !r.isRetry
@@ -183,7 +186,7 @@ func (p Plan) CheckOrder(storedEnd kafkastate.Sequence) error {
 // RecordOverlapCheck spares a retry with these sequences the search for an overlap.
 func (r *Run) RecordOverlapCheck(checked SequenceRange) { r.checkedRange = checked }
 
-// RecordTrimmedPredecessor lets the retry of the batch with these sequences name no predecessor. That one must have been acknowledged.
+// RecordTrimmedPredecessor lets the retry of the batch with these sequences name no predecessor.
 func (r *Run) RecordTrimmedPredecessor(refused SequenceRange) { r.trimmedEnd = refused.First }
 
 // RecordArrival takes the arrival time of a batch whose epoch is current.

@@ -13,7 +13,7 @@ from lib_trim import trim_log
 
 
 def has_refused_sequence(gateway):
-    return re.search(rb'quorlog_kafka_requests_total\{.*"(OUT_OF_ORDER_SEQUENCE_NUMBER|UNKNOWN_PRODUCER_ID)"\} [1-9]', gateway.send_request("/metrics")[1])
+    return re.search(rb'quorlog_kafka_requests_total\{.*"(NOT_ENOUGH_REPLICAS|OUT_OF_ORDER_SEQUENCE_NUMBER|UNKNOWN_PRODUCER_ID)"\} [1-9]', gateway.send_request("/metrics")[1])
 
 
 def check_java_producer():
