@@ -108,6 +108,7 @@ Four producers had request IDs and no idempotence, and resent about 1 record in 
 | Upgrade in a random order with TLS, one trim | After | 50,540 | The last three results below |
 | Only gateways paused for 12 to 16 s, some with a killed leader, one trim | After | 54,477 | Nothing |
 | TLS and a retention of 10 s | After | 59,242 | The last result below |
+| The same with drains too, at 875d59ac | After | 45,345 | Nothing |
 
 No group skipped a record, and no acknowledged record was lost or at another offset. These results are within the manual's promises:
 
