@@ -6,5 +6,6 @@
   `InstallCommitted` refuses batches during a candidacy, so the catch-up never advanced. The condition is as old as the Raft core.
 - **Fix:** A candidate ends its campaign once a trusted peer has committed a batch of that term, which proves that another voter won. It keeps its vote, so it only stops counting votes and asking for them.
 - **Rejected:** Ending the campaign at any installed batch. A batch of an earlier term proves no defeat, and that candidate may be the only voter that can win.
-- **Evidence:** The failed run kept no logs of its members, and 14 repetitions of the fault passed. The cause comes from reading, and the simulator reproduces the symptom with it.
+- **Evidence:** The failed run kept no logs of its members, and 14 repetitions of the fault had no second candidate. With 35 ms of delay on each packet, and a pause of the middle voter, two voters do campaign in one term.
+  Without the fix, the loser then answered `lagging`. With it, the losers of two such elections served reads.
 - **Test:** `TestCandidateThatIsCutFromTheWinnerCopiesCommittedBatches`, which fails without the fix.
