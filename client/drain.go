@@ -59,8 +59,13 @@ func (p *sessionPool) leaveDrainingServer(draining *session, preferredRole Role,
 		candidates := slices.DeleteFunc(p.servers.listCandidates(preferredRole), func(known server) bool { return !canSubstitute(known.role, preferredRole) })
 		deferRepeatedHosts(candidates)
 		candidates = candidates[:min(len(candidates), maxDrainCandidates)]
-		other, err := p.servers.connectToFirst(p.servers.ctx, candidates, func(ctx context.Context, address string) (*session, error) {
-			return p.openReplacement(ctx, address, preferredRole)
+		other, err := p.servers.raceConnections(p.servers.ctx, connectionRace{
+			candidates: candidates,
+			hedgeDelay: min(max(drainTimeout/drainHedgeDivisor, firstHedgeDelay), maxDrainHedgeDelay),
+			open: func(ctx context.Context, address string) (*session, error) {
+				return p.openReplacement(ctx, address, preferredRole)
+			},
+			recordFailure: p.servers.recordFailure,
 		})
 		switch {
 		case err != nil:

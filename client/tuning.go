@@ -67,6 +67,10 @@ const (
 	maxDrainCandidates = 4
 	// Clients spread their moves over the first 1/moveSpreadDivisor of a drain, so that their handshakes delay no append.
 	moveSpreadDivisor = 4
+	// No call waits for such a move, and a hedge only adds a handshake to busy servers. So the first
+	// hedge follows after 1/drainHedgeDivisor of the drain, at most maxDrainHedgeDelay, and the second also precedes the stop.
+	drainHedgeDivisor  = 5
+	maxDrainHedgeDelay = time.Second
 )
 
 // laggingHedgeDelays are the values of server.minHedgeDelay.
