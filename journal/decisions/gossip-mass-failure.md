@@ -94,6 +94,28 @@ The others have new rings, and accuse it without knowing of any grace period. We
 A model of it, `TestStarvedMemberSurvivesTheLossOfItsObservers`, failed on 12 of 12 seeds. Suspicions now last at least 8 s for 20 s after a mass failure, and 11 pass.
 In the other, a full probe lists the member. The price is that a further silent member is listed about 6 s later in that time. The fix was not tried on separate machines.
 
+### Which change causes false deaths
+
+Neither change is the cause: the build without both has them too, and the longer suspicions do not remove them (promise-1780).
+
+The model runs in virtual time, with `starveHost`. The members of half of the hosts handle 8 inputs in each time slice. The waits between slices grow over 8 s to between 200 and 400 ms.
+Then every third member goes silent, and from then on one wait in twenty is 1.2 s. A victim is a live member that anybody lists as dead within 24 s, or 20 s with 1,001 members. A listing is one member's listing of a victim.
+
+| Members; seeds | Cells | Neither change | Fewer packets | Both, as merged |
+|---|---|---|---|---|
+| 200; 30 | Victims; listings, in all | 27; 1,672 | 30; 2,269 | 26; 41 |
+| 200; 30, with waits of up to 1.5 s and 4.5 s | The same | 350; 19,523 | 371; 20,526 | 362; 19,193 |
+| 1,001; 10 | Victims of suspicions, in all | 384 | 353 | 89 |
+| | Seeds in which a full probe has victims | 1 | 2 | **8** |
+| | Victims in all | 425 | 453 | **647** |
+| 2,000; 2 | Victims | 83, 327 | 188, 88 | 169, 65 |
+| | Listings, in thousands | 43, 160 | 40, 39 | 24, 21 |
+
+Without the mass failure, the first two rows have 1 and 28 victims with both changes. The model has no cost for sending a packet, so it understates what fewer packets gain.
+
+The longer suspicions are a trade-off. They remove three quarters of the gossiped false verdicts, which every member lists. But more full probes then list 50 to 90 starved members, each only in its own view.
+We kept them for the fewer listings; those were not counted with 1,001 members. We guessed that members probed again after their verdicts, and forbade that for 20 s. It changed no figure, and was dropped.
+
 ## Phi
 
 Phi was a fixed timeout in effect: its floors gave 1.96 s whatever it observed. It now fits the lateness of heartbeats, and starts the probe after 1.26 s on a quiet

@@ -101,6 +101,29 @@ On separate machines pacing gained nothing. Each of twelve hosts had 50 gateways
 On the failing hosts, the generator itself sent 2 to 10 s late. We suspect that its own 512 dials starve it, and that each handshake which pacing lets expire adds a dial. The peak load came from other hosts,
 failed no append, and waited at most 1.3 s. Pacing stays for its result on one machine, where the gateways are the limit. **The target is missed with both designs once a host loses more than half a core.**
 
+## The rolling restart, traced
+
+Runs of `quorlog-chaos run --peak --secure --heal-without-load rolling-restart-all`, cut to the first two groups, with counters for the cause of each dial. Each pair of columns ran alternately.
+
+| | Refusal | Pacing | Pacing | Pacing and later hedges |
+|---|---|---|---|---|
+| Worst wait, s | 12.6, 3.6, 1.7 | 1.9, 2.0, 1.8 | 7.2, 1.7, 1.3 | 1.7, 1.5, 1.8 |
+| Slow appends, thousands | 1,805, 1,207, 967 | 694, 830, 710 | 1,324, 919, 603 | 632, 406, 370 |
+| Dials for about 8,800 moves, thousands | 38, 36, 33 | 28, 32, 30 | 46, 29, 28 | 22, 19, 18 |
+| The generator's descriptors, thousands, sampled every 2 s; its limit is 20 | 17, 18, 18 | 17, 19, 18 | 19, 17, 17 | 14, 11, 12 |
+| Withheld CPU seconds | 72, 24, 24 | 6, 16, 2 | 20, 15, 4 | 32, 3, 0 |
+
+No append failed. **Pacing does not cause the waits of 12 s,** which also occur without it. The host was noisier in the runs with the refusal, so they prove no gain of pacing either.
+
+- **Hedges multiplied the dials.** A move includes a check with the leader. Busy gateways took longer for it than the first hedge delay of 150 ms, so 2,250 moves made 7,000 to 9,000 dials.
+  Their load delayed pings, which started further dials. No call waits for such a move, so its first hedge now follows after a fifth of the drain, at most 1 s.
+  The price is that a silent first candidate delays the move by that long.
+- **In both long waits the generator itself stalled.** It holds all 9,000 clients, and its runnable goroutines waited 0.2 to 1 s in the second group. Clients then missed the drain's end, and were refused.
+- **The target of 500 ms is still missed.** The gateways' CPUs have no idle time before the restart, and waits of over 1 s also occur while the restarted ones start.
+
+The same comparison on `reconnect-storm` decided nothing. The host withheld 380 to 1,400 CPU seconds in five of six runs, and both builds failed over 100,000 appends in each of those.
+The one calm run, with pacing, **failed 77 appends,** had a backlog of 5.3 s, and made connected Go clients wait for 15 s. So pacing does not reliably prevent failed appends.
+
 ## An idle connection
 
 With 5,000 TLS connections at a gateway, each held 8.2 KiB of stack and 7.3 KiB of live heap, and added about 24 KiB to the resident size.
