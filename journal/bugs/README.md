@@ -15,6 +15,8 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [audit-of-history](audit-of-history.md): Audit of trims and the archived index
 - [audit-of-kafka-identity-and-draining](audit-of-kafka-identity-and-draining.md): Audit of Kafka's producer, the proof of origin, and draining
 - [audit-of-the-write-path](audit-of-the-write-path.md): Audit of the rebuilt write path
+- [audit-of-conditions-and-quotas](audit-of-conditions-and-quotas.md): Audit of conditional appends and quotas
+- [second-audit-of-kafka-clients](second-audit-of-kafka-clients.md): Later audits of Kafka's clients
 - [loss-1-kafkajs-empty-produce](loss-1-kafkajs-empty-produce.md): kafkajs took the answer to an empty Produce for success
 - [loss-2-successor-of-refused-kafka-batch](loss-2-successor-of-refused-kafka-batch.md): A Kafka batch was acknowledged after its predecessor was refused
 - [loss-3-success-after-failed-comparison](loss-3-success-after-failed-comparison.md): A conflicting Kafka record was reported as delivered
@@ -373,4 +375,6 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [unreadable-batch-passes-for-equal-history](unreadable-batch-passes-for-equal-history.md): An unreadable archived batch passed for an equal history
 - [hang-920-group-consumer-resumes-late](hang-920-group-consumer-resumes-late.md): A franz-go group consumer resumed late after an outage
 - [hang-1321-late-follower-adds-load](hang-1321-late-follower-adds-load.md): A follower without enough CPU time made itself later
+- [hang-1700-hang-1701-franz-go-keeps-stale-node-ids](hang-1700-hang-1701-franz-go-keeps-stale-node-ids.md): franz-go consumers kept a stale node ID
+- [hang-1860-lost-candidate-refuses-catch-up](hang-1860-lost-candidate-refuses-catch-up.md): A candidate that cannot hear the winner stops copying the log
 - [audit-of-padding-and-stripes](audit-of-padding-and-stripes.md): An audit of padding, stripes and the leader's new commit
