@@ -31,7 +31,7 @@ type pendingBatch struct {
 	omitsAnswer bool
 	// quirks are those of the batch's request.
 	quirks quirkSet
-	// isFenced means that the producer has used a later epoch.
+	// isFenced is kafkastate.Location.IsFenced.
 	isFenced bool
 	// err is the answer to a batch that has failed. The responder may set it too.
 	err error
@@ -148,9 +148,9 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 		pending.run.update(func(run *kafkaproducer.Run) { run.RecordArrival(received.arrivalTime) })
 		return c.checkOverlap(ctx, received, pending)
 	}
-	// An old epoch may still learn the offset of a stored batch, but stores nothing new.
+	// A fenced batch may still learn its offset if it is stored, but stores nothing new.
 	if _, err = c.findRequest(ctx, pending.appends[len(pending.appends)-1].RequestID); errors.Is(err, problem.NotFound) {
-		err = fmt.Errorf("producer %d has used an epoch after %d: %w", pending.run.Key.ID, pending.run.Epoch, kerr.InvalidProducerEpoch)
+		err = fmt.Errorf("producer %d has used an epoch after %d, or has continued without this batch: %w", pending.run.Key.ID, pending.run.Epoch, kerr.InvalidProducerEpoch)
 	}
 	return err
 }

@@ -285,6 +285,17 @@ func TestMissingPredecessorInATrimmedLogIsAnsweredForEachLibrary(t *testing.T) {
 	}
 }
 
+// wrong-1881. The gateway must refuse it, because a leader that has restarted would not.
+func TestAbandonedBatchIsNotStoredBehindItsSuccessorInATrimmedLog(t *testing.T) {
+	config := newConfig(servicetest.NewLog())
+	config.Backend.GetLogStart = func() event.LogPosition { return event.LogPosition{EndOffset: 7} }
+	paused, other := dialNewServer(t, config), dialNewServer(t, config)
+	other.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: javaSoftwareName})
+	other.sendBatch(testBatch{sequence: 1}, "later").expectProduceError(kerr.NotEnoughReplicas)
+	other.sendBatch(testBatch{sequence: 1}, "later").expectOffset(0)
+	paused.sendBatch(testBatch{}, "abandoned").expectProduceError(kerr.InvalidProducerEpoch)
+}
+
 func TestProducerContinuesAfterATrimOfItsLastBatch(t *testing.T) {
 	log := servicetest.NewLog()
 	config, requests := newConfig(log), make(chan chain.Request, 3)

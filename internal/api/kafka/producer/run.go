@@ -118,6 +118,8 @@ func (r *Run) GetEntryQuery(now time.Time, declaredCount int) (query kafkastate.
 	}
 	// A run keeps its unwrapped sequence, because the producer may have advanced by any distance while this batch waited.
 	query = kafkastate.BatchHeader{Epoch: r.identity.Epoch, First: r.nextSequence, IsUnwrapped: r.recordCount > 0, RecordCount: declaredCount}
+	// A leader that has restarted would store an abandoned predecessor behind the retry that names none.
+	query.ClosesEarlierSequences = r.batchCount == 0 && !r.hasSplitBatch && r.trimmedEnd > 0 && r.nextSequence.Wrap() == r.trimmedEnd.Wrap()
 	isStale := now.Sub(r.lastBatchTime) > MaxBatchGap || r.nextSequence.GetFloor() > r.storedFloor || declaredCount > r.maxRecordCount
 	return query, r.identity.IsIdempotent() && isStale
 }

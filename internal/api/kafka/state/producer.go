@@ -38,6 +38,8 @@ type Producer struct {
 	ReusedEnd Sequence
 	// MaxRecordCount is a power of two that is stored before a batch above defaultMaxRecordCount is appended, or 0.
 	MaxRecordCount int
+	// ClosedEnd, unless 0, is the first sequence of a batch that names no predecessor. It is stored before that batch, and fences all earlier ones.
+	ClosedEnd Sequence
 }
 
 // Unwrap returns the Sequence nearest to Floor that Kafka sends as wrapped, which is not negative.
@@ -54,12 +56,14 @@ type BatchHeader struct {
 	IsUnwrapped bool
 	// RecordCount, unless 0, raises the entry's MaxRecordCount.
 	RecordCount int
+	// ClosesEarlierSequences raises the entry's ClosedEnd to this batch, from feature level 4 on.
+	ClosesEarlierSequences bool
 }
 
 // Location is the result of LocateBatch.
 type Location struct {
 	First Sequence
-	// IsFenced means that the producer has used a later epoch.
+	// IsFenced means that the producer has used a later epoch, or that the batch is before its ClosedEnd.
 	IsFenced bool
 	// FollowsReuse means that the preceding batch was rejected, although a batch with its last sequence is stored.
 	FollowsReuse bool
@@ -71,9 +75,13 @@ type Location struct {
 func (s Store) LocateBatch(ctx context.Context, key ProducerKey, header BatchHeader) (Location, error) {
 	located := Location{First: header.First, IsFenced: true, MaxRecordCount: header.RecordCount}
 	err := s.updateProducer(ctx, key, header.Epoch, func(entry *Producer, isNewEpoch bool) {
-		if located.IsFenced = false; !isNewEpoch && !header.IsUnwrapped {
+		if !isNewEpoch && !header.IsUnwrapped {
 			located.First = entry.Unwrap(header.First.Wrap())
 		}
+		if header.ClosesEarlierSequences && s.GetFeatureLevel() >= wire.FeatureLevel4 {
+			entry.ClosedEnd = max(entry.ClosedEnd, located.First)
+		}
+		located.IsFenced = located.First < entry.ClosedEnd
 		entry.Floor = max(entry.Floor, located.First.GetFloor())
 		if header.RecordCount > defaultMaxRecordCount {
 			entry.MaxRecordCount = max(entry.MaxRecordCount, 1<<bits.Len(uint(header.RecordCount-1)))
@@ -129,7 +137,9 @@ func GetProducerEpoch(entry service.StateEntry) int16 {
 	return decoded.Epoch
 }
 
-func (p Producer) needsExtendedFormat() bool { return p.ReusedEnd != 0 || p.MaxRecordCount != 0 }
+func (p Producer) needsExtendedFormat() bool {
+	return p.ReusedEnd != 0 || p.MaxRecordCount != 0 || p.ClosedEnd != 0
+}
 
 func (p Producer) encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{formatVersion}}
@@ -140,6 +150,10 @@ func (p Producer) encode() []byte {
 		encoder.PutUvarint(uint64(p.ReusedEnd))
 		encoder.PutUvarint(uint64(p.MaxRecordCount))
 	}
+	if p.ClosedEnd != 0 {
+		encoder.Buffer[0] = closedProducerVersion
+		encoder.PutUvarint(uint64(p.ClosedEnd))
+	}
 	return encoder.Buffer
 }
 
@@ -149,13 +163,18 @@ func decodeProducer(value []byte) (Producer, error) {
 	}
 	decoder := wire.NewDecoder(value)
 	version, epoch, floor := decoder.ReadUint8(), decoder.ReadUvarint(), decoder.ReadUvarint()
-	if version != formatVersion && version != extendedProducerVersion || epoch > math.MaxInt16 || floor > math.MaxInt64/2 {
-		decoder.Failf("a Kafka producer's entry has version %d, epoch %d and floor %d; this release reads versions %d and %d", version, epoch, floor, formatVersion, extendedProducerVersion)
+	if version < formatVersion || version > closedProducerVersion || epoch > math.MaxInt16 || floor > math.MaxInt64/2 {
+		decoder.Failf("a Kafka producer's entry has version %d, epoch %d and floor %d; this release reads versions %d to %d", version, epoch, floor, formatVersion, closedProducerVersion)
 	}
 	decoded := Producer{Epoch: int16(epoch), Floor: Sequence(floor)}
-	if version == extendedProducerVersion {
+	if version >= extendedProducerVersion {
 		reusedEnd, maxRecordCount := decoder.ReadUvarint(), decoder.ReadUvarint()
 		decoded.ReusedEnd, decoded.MaxRecordCount = Sequence(reusedEnd), int(maxRecordCount)
+		if version == closedProducerVersion {
+			if decoded.ClosedEnd = Sequence(decoder.ReadUvarint()); decoded.ClosedEnd <= 0 {
+				decoder.Failf("a Kafka producer's entry of version %d has the closed end %d", version, decoded.ClosedEnd)
+			}
+		}
 		if !decoded.needsExtendedFormat() || reusedEnd > math.MaxInt64/2 || maxRecordCount > event.MaxKafkaAppendEvents {
 			decoder.Failf("a Kafka producer's entry of version %d has the reused end %d and the maximum record count %d", version, reusedEnd, maxRecordCount)
 		}

@@ -25,8 +25,9 @@ const (
 	// extendedProducerVersion and rejoinGroupVersion need wire.FeatureLevel3.
 	extendedProducerVersion = 2
 	rejoinGroupVersion      = 2
-	// membershipGroupVersion needs wire.FeatureLevel4.
+	// membershipGroupVersion and closedProducerVersion need wire.FeatureLevel4.
 	membershipGroupVersion = 3
+	closedProducerVersion  = 3
 
 	groupPrefix    = logstate.KafkaGroupPrefix
 	producerPrefix = logstate.KafkaPrefix + "producer/"

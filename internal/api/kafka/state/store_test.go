@@ -88,7 +88,7 @@ func TestEntriesHaveTheReleasedFormat(t *testing.T) {
 	if string(claim) != "\x01\x01g" || string(producer) != "\x01\x03\x80\x80\x80\x80\x02" {
 		t.Errorf("the claim is %x and the producer %x", claim, producer)
 	}
-	claim[0], producer[0] = membershipGroupVersion+1, extendedProducerVersion+1
+	claim[0], producer[0] = membershipGroupVersion+1, closedProducerVersion+1
 	_, claimError := decodeGroupEntry(service.StateEntry{Value: claim})
 	if _, producerError := decodeProducer(producer); claimError == nil || producerError == nil {
 		t.Errorf("an unknown version gives the errors %v and %v", claimError, producerError)
@@ -102,6 +102,18 @@ func TestExtendedProducerEntryNeedsFeatureLevel3(t *testing.T) {
 		recordError := store.RecordReuse(t.Context(), ProducerKey{ID: 7}, 1, 65)
 		if entry, _ := store.getEntry(t.Context(), producerPrefix+"7"); string(entry.Value) != expected || locateError != nil || recordError != nil {
 			t.Errorf("at level %d the entry is %x and the errors are %v and %v, expected %x", level, entry.Value, locateError, recordError, expected)
+		}
+	}
+}
+
+func TestClosedSequencesAreFencedFromLevel4UntilTheNextEpoch(t *testing.T) {
+	for _, level := range []wire.FeatureLevel{wire.FeatureLevel3, wire.FeatureLevel4} {
+		store := Store{State: servicetest.NewState(1), GetFeatureLevel: func() wire.FeatureLevel { return level }}
+		for _, header := range []BatchHeader{{First: 5, ClosesEarlierSequences: true}, {First: 4}, {First: 5}, {Epoch: 1}} {
+			expected := header.First == 4 && level == wire.FeatureLevel4
+			if located, err := store.LocateBatch(t.Context(), ProducerKey{ID: 7}, header); located.IsFenced != expected || err != nil {
+				t.Errorf("at level %d, %+v gives %+v and the error %v, expected IsFenced=%v", level, header, located, err, expected)
+			}
 		}
 	}
 }
@@ -161,6 +173,7 @@ func FuzzDecodeGroup(f *testing.F) {
 func FuzzDecodeProducer(f *testing.F) {
 	f.Add(Producer{Epoch: 3, Floor: 9 * floorStep}.encode())
 	f.Add(Producer{ReusedEnd: 5, MaxRecordCount: 128}.encode())
+	f.Add(Producer{ClosedEnd: 5}.encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if decoded, err := decodeProducer(value); err == nil && value != nil && string(decoded.encode()) != string(value) {
 			t.Errorf("%x decodes to %+v, which has another encoding", value, decoded)
