@@ -16,14 +16,14 @@ func (p *pendingBatch) checkVersionedBatch() error {
 	case p.omitsAnswer || !slices.ContainsFunc(p.appends, func(current event.Append) bool { return current.HasVersions() }):
 		return nil
 	case !p.run.IsIdempotent():
-		// A retry would conflict with its own first attempt. Request IDs do not suffice, because it may join a batch with newer records.
+		// A retry of a stored record may join a batch with newer records, and would be refused.
 		reason = "need an idempotent producer; set enable.idempotence=true"
+	case !p.plan.IsSplit:
+		// A client resends a stored batch in a new epoch once another record has timed out, and kafkajs under other sequences.
+		reason = "need the header " + kafkarecord.RequestIDHeader + "; set it, and wait for each record's result before sending the next"
 	case len(p.appends) > 1:
 		// The appends before a conflict would be stored.
-		reason = "cannot share a batch if one has the header " + kafkarecord.RequestIDHeader + "; omit that header, or wait for each record's result before sending the next"
-	case p.quirks.has(quirkRebuildsRetries) && !p.plan.IsSplit:
-		// A retry may have another sequence.
-		reason = "need the header " + kafkarecord.RequestIDHeader + " from a library without a software name, such as kafkajs; set it, and send one record at a time"
+		reason = "cannot share a batch; send each again with its request ID, and wait for its result before sending the next"
 	default:
 		return nil
 	}

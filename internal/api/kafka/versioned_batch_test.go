@@ -20,11 +20,11 @@ func TestVersionedBatchIsRefusedIfAConflictCouldFailStoredRecords(t *testing.T) 
 	}{
 		"no idempotence":            {producerID: -1, records: []string{"a"}, expectedRemedy: "enable.idempotence"},
 		"only a request ID":         {producerID: -1, records: []string{"id=a"}, expectedRemedy: "enable.idempotence"},
-		"two request IDs":           {records: []string{"first=a", "second=b"}, expectedRemedy: "omit that header"},
-		"one of two has an ID":      {records: []string{"a", "second=b"}, expectedRemedy: "omit that header"},
-		"kafkajs":                   {isKafkaJS: true, records: []string{"a"}, expectedRemedy: "one record at a time"},
+		"two request IDs":           {records: []string{"first=a", "second=b"}, expectedRemedy: "cannot share a batch"},
+		"one of two has an ID":      {records: []string{"a", "second=b"}, expectedRemedy: "cannot share a batch"},
+		"kafkajs":                   {isKafkaJS: true, records: []string{"a"}, expectedRemedy: kafkarecord.RequestIDHeader},
 		"kafkajs with a request ID": {isKafkaJS: true, records: []string{"id=a"}},
-		"idempotence":               {records: []string{"a", "b"}},
+		"only idempotence":          {records: []string{"a"}, expectedRemedy: kafkarecord.RequestIDHeader},
 		"idempotence and one ID":    {records: []string{"id=a"}},
 	} {
 		t.Run(name, func(t *testing.T) {

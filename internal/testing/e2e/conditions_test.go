@@ -124,10 +124,12 @@ func TestVersionedTopicOnEveryInterface(t *testing.T) {
 		return cluster.newFranzClient().ProduceSync(newWaitContext(t), &kgo.Record{Key: []byte("p1"), Headers: headers}).FirstErr()
 	}
 	expectsThree := kgo.RecordHeader{Key: "quorlog-expected-version", Value: []byte("3")}
-	requireNoError(t, produce(expectsThree))
-	for _, err := range []error{produce(), produce(expectsThree), produce(kgo.RecordHeader{Key: expectsThree.Key})} {
+	firstID, secondID := kgo.RecordHeader{Key: "quorlog-request-id", Value: []byte("first")}, kgo.RecordHeader{Key: "quorlog-request-id", Value: []byte("second")}
+	withoutIDError := produce(expectsThree)
+	requireNoError(t, produce(expectsThree, firstID))
+	for _, err := range []error{withoutIDError, produce(), produce(secondID), produce(expectsThree, secondID), produce(kgo.RecordHeader{Key: expectsThree.Key}, secondID)} {
 		if !errors.Is(err, kerr.InvalidRecord) {
-			t.Fatalf("a Kafka record without the key's version got %v", err)
+			t.Fatalf("a Kafka record without a request ID or the key's version got %v", err)
 		}
 	}
 	var consumed []string
@@ -136,7 +138,7 @@ func TestVersionedTopicOnEveryInterface(t *testing.T) {
 			consumed = append(consumed, fmt.Sprintf("%s%s", record.Key, record.Headers))
 		}
 	}
-	if text := strings.ReplaceAll(strings.Join(consumed, " "), "quorlog-version ", ""); text != "p1[{1}] p2[{1}] p1[{2}] p1[{3}] p1[{4}]" {
+	if text := strings.ReplaceAll(strings.Join(consumed, " "), "quorlog-version ", ""); text != "p1[{1}] p2[{1}] p1[{2}] p1[{3}] p1[{quorlog-origin-id first} {4}]" {
 		t.Fatalf("a Kafka consumer got the keys and headers %q", consumed)
 	}
 

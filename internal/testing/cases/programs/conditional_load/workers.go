@@ -138,9 +138,9 @@ func (a *attempt) finishProduce(_ *kgo.Record, err error) {
 	}
 }
 
-// raceOverKafka uses an idempotent producer, with or without request IDs.
+// raceOverKafka uses an idempotent producer with request IDs.
 func raceOverKafka(ctx context.Context) {
-	reader, producer, hasRequestIDs := newClient("gfv", credentials), newKafkaClient(), rand.IntN(2) == 0
+	reader, producer := newClient("gfv", credentials), newKafkaClient()
 	for waitForTurn(ctx, 5*time.Millisecond) {
 		id := newID("kafka")
 		events := readNextEvents(reader, id, 1)
@@ -148,10 +148,7 @@ func raceOverKafka(ctx context.Context) {
 			continue
 		}
 		produced := &kgo.Record{Topic: events[0].Topic, Key: events[0].Key, Value: []byte(id),
-			Headers: []kgo.RecordHeader{{Key: "quorlog-expected-version", Value: fmt.Append(nil, events[0].Version-1)}}}
-		if hasRequestIDs {
-			produced.Headers = append(produced.Headers, kgo.RecordHeader{Key: "quorlog-request-id", Value: []byte(id)})
-		}
+			Headers: []kgo.RecordHeader{{Key: "quorlog-expected-version", Value: fmt.Append(nil, events[0].Version-1)}, {Key: "quorlog-request-id", Value: []byte(id)}}}
 		begun := beginAttempt("kafka", id, client.Conditions{}, events...)
 		producer.Produce(context.Background(), produced, begun.finishProduce)
 		_ = producer.Flush(ctx) // An unfinished attempt keeps its unknown outcome.
