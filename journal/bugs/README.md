@@ -17,6 +17,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [audit-of-the-write-path](audit-of-the-write-path.md): Audit of the rebuilt write path
 - [audit-of-conditions-and-quotas](audit-of-conditions-and-quotas.md): Audit of conditional appends and quotas
 - [second-audit-of-kafka-clients](second-audit-of-kafka-clients.md): Later audits of Kafka's clients
+- [audit-of-the-last-fixes](audit-of-the-last-fixes.md): wrong-1880 and wrong-1881, and an audit of forks' epochs, throttled uploads and a lost candidacy
 - [loss-1-kafkajs-empty-produce](loss-1-kafkajs-empty-produce.md): kafkajs took the answer to an empty Produce for success
 - [loss-2-successor-of-refused-kafka-batch](loss-2-successor-of-refused-kafka-batch.md): A Kafka batch was acknowledged after its predecessor was refused
 - [loss-3-success-after-failed-comparison](loss-3-success-after-failed-comparison.md): A conflicting Kafka record was reported as delivered

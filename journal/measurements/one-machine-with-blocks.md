@@ -1,6 +1,6 @@
 # One machine, with blocks, beside v0.3.0
 
-`21b508fc` and v0.3.0 ran alternately on one 32-core machine, three times. [docs/performance.md](../../docs/performance.md#this-version) has the p99 of each run.
+`21b508fc` and v0.3.0 ran alternately on one 32-core machine, three times. Their p99 in ms, with that of v0.3.0, was 21, 21, 18 (36, 21, 15) at peak load; 456, 344, 237 (392, 199, 254) at 200,000 a second, with a follower lag of 3,420, 5,457, 4,762 (1,083, 1,321, 1,246); and 84, 67, 60 (163, 139, 139) through 16 gateways.
 
 ## Rates
 
