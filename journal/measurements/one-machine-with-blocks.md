@@ -57,3 +57,22 @@ The idle connections came from 16 processes of `quorlog bench --rate 50 --produc
 Those generators share the machine, and examine each connection ten times a second.
 
 The restart at peak load was not compared with a build without [pacing](../decisions/mass-reconnects.md#pacing-as-merged), which slows a saturated gateway's handshakes and may add dials. No earlier build finished it either.
+
+## Idle connections, profiled
+
+The same load on a calm host, with one cluster for each build. Each cell is one `quorlog bench --rate 70000 --duration 6s`, as p50/p99 in ms. The builds did not alternate.
+In the last row the 16 idle generators have had SIGSTOP, so their connections stay open and they use no CPU time.
+
+| Connections | Keepalive probes after 15 s, as merged | After 120 s, at both ends |
+|---|---|---|
+| 9,000 | 5/23, 5/24 | 4/16, 4/16 |
+| 250,000 | 10/59, 8/34, 9/43 | 7/31, 6/26, 6/26 |
+| 250,000, with stopped idle generators | 5/60, 4/16 | 4/14, 4/15 |
+
+- **The idle generators cause most of the difference.** In `perf record -a -g` they took 1.3 cores of a machine that already used 25. Each also polls the five voters' status every 50 ms, which took the voters 0.3 cores.
+  We did not separate those two. Their examination of each connection, which we had suspected, is at most 0.2 cores.
+- **The gateways hardly notice the connections.** They took 11.6 to 11.8 cores instead of 11.2, and garbage collection 0.3 to 0.4 instead of 0.2.
+- **Keepalive probes may cause a tail.** The kernel sent 230,000 to 330,000 of them during each measurement, probably in bursts, because the connections were opened together. They did not show in the 3 s of the profile.
+  Without them, the p99 of 60 ms did not recur. That is one sample, and the second build was also faster with 9,000 connections, so the gain is unproven. The change was not merged: it would keep the connections of a lost host for 255 s instead of 150.
+
+The target of 1.5 times is missed with running generators, at 1.4 to 2.5 times. With stopped ones it is met in one of two measurements as merged. Generators on another machine would decide it.
