@@ -5,6 +5,9 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 This page lists the decisions. [Measurements](measurements/README.md) and [bugs and audits](bugs/README.md) have their own lists.
 
+The history keeps two lines of work that are not in the tree, because no audit or full CI has run on them. Both start at `477175aa`, and change formats of the unreleased version 4.
+`608844bd` ends an audit trail, OffsetDelete and a design for dense Kafka offsets. `026abcfd` ends the client's public types, nested test modules, tails that pull their pages, and splits of large types.
+
 ## Replication and recovery
 
 - [raft-core](decisions/raft-core.md): Raft with incarnations, so that a voter can recover from a lost disk
