@@ -233,6 +233,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/if_version"
         - $ref: "#/components/parameters/cluster_id"
+        - {name: audit, in: query, description: Records the write in the audit trail, schema: {type: integer, enum: [1]}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/CursorWrite"}}}
@@ -303,6 +304,21 @@ paths:
         "200":
           description: The setting, with its value in canonical form
           content: {application/json: {schema: {$ref: "#/components/schemas/Setting"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audit:
+    get:
+      operationId: readAuditPage
+      summary: List who changed what
+      description: Needs the audit scope, and a quorum.
+      parameters:
+        - {name: since, in: query, description: Omits earlier entries, schema: {type: string, format: date-time}}
+        - {name: after, in: query, description: Omits the entries through this sequence number, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: order, in: query, description: Which of the selected entries come first, schema: {type: string, enum: [oldest, newest], default: oldest}}
+      responses:
+        "200":
+          description: One page of the audit trail
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/trim:
     post:
@@ -902,6 +918,27 @@ components:
         kafka_address: {type: string}
         accusations: {type: array, items: {$ref: "#/components/schemas/Accusation"}}
         impairments: {type: array, items: {$ref: "#/components/schemas/Impairment"}}
+    AuditEntry:
+      type: object
+      required: [sequence, time, action, target]
+      properties:
+        sequence: {type: integer, format: int64, description: Counts the entries from 1}
+        time: {type: string, format: date-time}
+        token_name: {type: string, description: "Absent without credentials, and for a change that no client ordered"}
+        token_id: {type: string}
+        admin: {type: boolean, description: Whether the token has the admin scope}
+        member: {type: string, description: The member that received the request}
+        action: {type: string, description: "Such as token.revoke or cursor.set"}
+        target: {type: string}
+        detail: {type: string, description: "For people, and may change between releases"}
+    AuditPage:
+      type: object
+      required: [entries, has_more, removed_count]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+        has_more: {type: boolean}
+        removed_count: {type: integer, format: int64, description: The entries that have made room for newer ones}
+        removed_through: {type: string, format: date-time, description: The time of the newest removed entry}
     Setting:
       type: object
       required: [name, value, default, description]

@@ -133,6 +133,7 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [name-resolution](decisions/name-resolution.md): Host names that keep working without DNS
 - [tls-storm](decisions/tls-storm.md): The reconnect storm with TLS, and 600 saturated gateways
 - [gossip-authentication](decisions/gossip-authentication.md): Forged and replayed gossip
+- [audit-trail](decisions/audit-trail.md): Who changed what, and why a flood is refused
 - [token-limits](decisions/token-limits.md): Limits on topics, request IDs and cursors; owners of cursors
 - [token-leases](decisions/token-leases.md): Revocation on members that are cut off, paused or restored
 - [tokens](decisions/tokens.md): Clients' tokens and their revocation

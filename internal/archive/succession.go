@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -157,7 +158,8 @@ func (a *Archiver) OverrideSuccessor(ctx context.Context, successorID event.Clus
 	default:
 		return problem.Errorf(problem.InvalidRequest, "--superseded-by is %s, and this cluster is superseded by %s", id, strings.Join(activeIDs, " and "))
 	}
-	_, err := a.voter.WriteState(ctx, service.StateWrite{Key: a.getSuccessorKey(successorID.String()), Value: []byte(successorOverridden)})
+	note := auth.NewAuditNote(ctx, event.AuditClusterResume, a.voter.GetClusterID().String(), "although superseded by %s", successorID)
+	_, err := a.voter.WriteState(ctx, service.StateWrite{Key: a.getSuccessorKey(successorID.String()), Value: []byte(successorOverridden), Audit: note})
 	a.updateRefusal()
 	return err
 }

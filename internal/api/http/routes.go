@@ -33,7 +33,7 @@ var routes = map[string]*route{
 	},
 	cursorPathPrefix: {
 		get:    endpoint{serve: (*handler).serveCursor},
-		put:    endpoint{(*handler).serveCursorWrite, []string{"if_version", "cluster_id"}},
+		put:    endpoint{(*handler).serveCursorWrite, []string{"if_version", "cluster_id", "audit"}},
 		delete: endpoint{(*handler).serveCursorWrite, []string{"if_version"}},
 	},
 	topicPathPrefix:   {get: endpoint{serve: (*handler).serveTopic}, put: endpoint{serve: (*handler).serveTopicCreation}},
@@ -42,6 +42,7 @@ var routes = map[string]*route{
 	voterPathPrefix:   {put: endpoint{serve: (*handler).serveVoterAssignment}},
 	settingPathPrefix: {put: endpoint{serve: (*handler).serveSettingWrite}},
 	"/v1/config":      {get: endpoint{serve: (*handler).serveSettings}},
+	"/v1/audit":       {get: endpoint{(*handler).serveAuditPage, []string{"since", "after", "limit", "order"}}},
 	"/v1/trim":        {post: endpoint{serve: (*handler).serveTrim}},
 	"/v1/topics":      {get: endpoint{serve: (*handler).serveTopics}},
 	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},

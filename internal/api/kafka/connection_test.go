@@ -47,7 +47,7 @@ func FuzzServeConnection(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		config := newConfig(servicetest.FillLog(t, 2, 2, 1))
-		config.Backend.CursorStore = cursor.Store{State: logstate.NewClient(leaderlessUplink{}), Log: leaderlessUplink{}}
+		config.Backend.CursorStore = cursor.Store{State: logstate.NewClient(leaderlessUplink{}, "gateway-1", servicetest.GetMaxFeatureLevel), Log: leaderlessUplink{}}
 		config.Registry = metrics.NewRegistry()
 		s := newServer(config)
 		defer s.coordinator.UnloadGroups()

@@ -61,7 +61,8 @@ var (
 		problem.InvalidRequest: kerr.InvalidRequest,
 	}}
 	groupErrors = errorTable{defaultError: kerr.CoordinatorNotAvailable, byCode: map[problem.Code]*kerr.Error{
-		problem.Forbidden: kerr.GroupAuthorizationFailed,
+		problem.Forbidden:   kerr.GroupAuthorizationFailed,
+		problem.StorageFull: kerr.PolicyViolation,
 	}}
 	// The Java client 3.6 throws an exception from `poll` if an OffsetFetch gets COORDINATOR_NOT_AVAILABLE.
 	offsetFetchErrors = errorTable{defaultError: kerr.NotCoordinator, byCode: groupErrors.byCode}
@@ -69,6 +70,7 @@ var (
 		problem.Forbidden:      kerr.GroupAuthorizationFailed,
 		problem.InvalidRequest: kerr.OffsetOutOfRange,
 		problem.TooLarge:       kerr.InvalidCommitOffsetSize,
+		problem.StorageFull:    kerr.PolicyViolation,
 	}}
 )
 

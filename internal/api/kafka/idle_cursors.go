@@ -110,7 +110,7 @@ func (s *server) moveIdleCursors(ctx context.Context, ends *topicEnds, cursors [
 		if max(current.NextOffset, topic.FirstOffset) < ends.getStartOffset(current.index) {
 			continue
 		}
-		write := service.CursorWrite{Name: current.Name, NextOffset: end, KafkaMetadata: current.KafkaMetadata, ExpectedVersion: &current.Version}
+		write := service.CursorWrite{Name: current.Name, NextOffset: end, KafkaMetadata: current.KafkaMetadata, ExpectedVersion: &current.Version, IsGroupProgress: true}
 		if _, err := s.Backend.WriteCursor(ctx, write); err != nil {
 			return err
 		}

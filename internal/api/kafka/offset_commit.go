@@ -123,6 +123,7 @@ func (s *server) commitChanges(ctx context.Context, received *request, sender ka
 		}
 		callConcurrently(changes, func(change *cursorChange) {
 			write := change.CursorWrite
+			write.IsGroupProgress = sender.Generation >= 0
 			if write.Fence, write.ListGroup, change.err = fence, listGroup, nil; change.removesOffset {
 				write, change.err = s.convertToDeletion(write)
 			}

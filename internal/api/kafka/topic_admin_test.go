@@ -31,7 +31,7 @@ func TestMetadataCreatesATopicOnlyIfTheClientAllowsIt(t *testing.T) {
 
 func TestMetadataWithoutAQuorumListsBrokersAndDeniesNoTopic(t *testing.T) {
 	config := newConfig(servicetest.NewLog())
-	config.Backend.TopicRegistry = topic.NewRegistry(logstate.NewClient(leaderlessUplink{}), leaderlessUplink{}, servicetest.GetMaxFeatureLevel)
+	config.Backend.TopicRegistry = topic.NewRegistry(logstate.NewClient(leaderlessUplink{}, "gateway-1", servicetest.GetMaxFeatureLevel), leaderlessUplink{}, servicetest.GetMaxFeatureLevel)
 	conn := dialNewServer(t, config)
 	requireCode(t, conn.describeTopic(kmsg.MetadataRequestTopic{Topic: new("scans")}, true).ErrorCode, kerr.LeaderNotAvailable)
 	conn.sendBatch(testBatch{topic: "scans"}, "a").expectProduceError(kerr.NotLeaderForPartition)

@@ -112,7 +112,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	case clientproto.KindRead, clientproto.KindTail, clientproto.KindFind, clientproto.KindElections, clientproto.KindTransfer, clientproto.KindAttest,
 		clientproto.KindClusterCommand, clientproto.KindTrim, clientproto.KindAssignVoter, clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics,
 		clientproto.KindStartWriter, clientproto.KindDeleteWriter, clientproto.KindListWriters,
-		clientproto.KindListSettings, clientproto.KindSetSetting,
+		clientproto.KindListSettings, clientproto.KindSetSetting, clientproto.KindReadAudit,
 		clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		if c.queries == nil {
 			c.queries = newQueryRunner(c)

@@ -71,6 +71,8 @@ func (r *queryRunner) startQuery(request clientproto.Request) {
 		group, serve = &r.finds, r.serveSettingRequest
 	case clientproto.KindStartWriter, clientproto.KindDeleteWriter, clientproto.KindListWriters:
 		group, serve = &r.finds, r.serveWriterRequest
+	case clientproto.KindReadAudit:
+		group, serve = &r.finds, r.serveAuditPage
 	case clientproto.KindFind:
 		group, serve = &r.finds, r.serveFind
 	}
@@ -106,7 +108,7 @@ func (r *queryRunner) serveAttestation(request *clientproto.Request) error {
 	if err := r.conn.Grant().AuthorizeAttestation(); err != nil {
 		return err
 	}
-	if err := r.server.backend.Attest(request.Attestation); err != nil {
+	if err := r.server.backend.Attest(r.ctx, request.Attestation); err != nil {
 		return problem.Convert(err, problem.InvalidRequest)
 	}
 	r.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: request.ID})

@@ -23,6 +23,7 @@ type Backend struct {
 	TopicRegistry
 	ConditionStore
 	SettingStore
+	AuditReader
 	PartitionEndFinder
 	Inspector
 	ElectionReporter
@@ -118,5 +119,5 @@ const AttestNotRestored Attestation = "not_restored"
 
 // Recoverer accepts attestations. Members other than waiting voters return problem.InvalidRequest.
 type Recoverer interface {
-	Attest(attestation Attestation) error
+	Attest(ctx context.Context, attestation Attestation) error
 }

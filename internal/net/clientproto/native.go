@@ -69,6 +69,9 @@ const KindCheckKafkaConsumer transport.Kind = 40
 // KindTrim needs wire version 4, and is answered with KindDocument: service.TrimResult.
 const KindTrim transport.Kind = 44
 
+// KindReadAudit needs wire version 4, and is answered with KindDocument: service.AuditPage.
+const KindReadAudit transport.Kind = 48
+
 // The requests about writers need wire version 4.
 const (
 	KindStartWriter  transport.Kind = iota + 52 // KindDocument: service.Writer

@@ -54,7 +54,7 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover ||
 			requestKind >= KindTicket && requestKind <= KindWriteCursor || IsTopicRequest(requestKind) ||
 			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer || requestKind == KindAssignVoter || requestKind == KindTrim ||
-			requestKind == KindListSettings || requestKind == KindSetSetting ||
+			requestKind == KindListSettings || requestKind == KindSetSetting || requestKind == KindReadAudit ||
 			requestKind >= KindStartWriter && requestKind <= KindListWriters || requestKind == KindCheckKafkaConsumer
 	case KindDone:
 		return requestKind == KindAttest || requestKind == KindClusterCommand || requestKind == KindPing

@@ -27,6 +27,7 @@ import (
 //	KindAttest  attestation bytes
 //	KindClusterCommand  service.ClusterCommand, JSON bytes
 //	KindTrim    service.TrimRequest, JSON bytes
+//	KindReadAudit  service.AuditQuery, JSON bytes
 //	KindCheckKafkaConsumer  routing key u64
 //	KindTransfer  successor bytes
 //	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
@@ -74,6 +75,8 @@ type Request struct {
 	RoutingKey uint64
 	// Trim is set for KindTrim.
 	Trim *service.TrimRequest
+	// Audit is set for KindReadAudit.
+	Audit *service.AuditQuery
 	// ClusterCommand is set for KindClusterCommand.
 	ClusterCommand *service.ClusterCommand
 }
@@ -126,6 +129,8 @@ func (r *Request) Encode(buffer []byte) []byte {
 		encoder.PutString(r.Successor)
 	case KindClusterCommand:
 		encodeJSON(&encoder, r.ClusterCommand)
+	case KindReadAudit:
+		encodeJSON(&encoder, r.Audit)
 	case KindTrim:
 		encodeJSON(&encoder, r.Trim)
 	case KindAttest:
@@ -181,6 +186,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		request.Successor = decoder.ReadString()
 	case KindClusterCommand:
 		request.ClusterCommand = decodeJSON[service.ClusterCommand](decoder, "cluster command")
+	case KindReadAudit:
+		request.Audit = decodeJSON[service.AuditQuery](decoder, "audit query")
 	case KindTrim:
 		request.Trim = decodeJSON[service.TrimRequest](decoder, "trim")
 	case KindAttest:

@@ -34,6 +34,7 @@ func (h *Host) newBackend(role Role) (_ service.Backend, runQuotas func(context.
 	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
 	backend.ConditionStore = conditionstore.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel, GetClusterID: h.Identity.ClusterID}
 	backend.SettingStore = setting.Store{State: h.State, Role: h.Config.Role, GetFeatureLevel: h.Identity.FeatureLevel}
+	backend.AuditReader = h.State
 	backend.PartitionEndFinder = logstate.EndFinder{Uplink: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	cursors := cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.CursorStore = cursor.PartitionLagStore{Store: cursors, Ends: backend.PartitionEndFinder}
@@ -98,7 +99,7 @@ func (a roleAdapter) Append(_ event.Append, _ time.Time, callback service.Append
 		"%s is a follower and serves only reads; send appends to a gateway or a voter, whose addresses `quorlog members` and GET /v1/members list", a.host.Config.Name))
 }
 
-func (a roleAdapter) Attest(service.Attestation) error {
+func (a roleAdapter) Attest(context.Context, service.Attestation) error {
 	return problem.Errorf(problem.InvalidRequest, "%s is a %s; send the attestation to a waiting voter", a.host.Config.Name, a.host.Config.Role)
 }
 

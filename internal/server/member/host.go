@@ -109,7 +109,7 @@ func Open(config Config) (*Host, error) {
 		uplinkConfig.ReportSlowness, uplinkConfig.MaySuspendProcess = h.reportSlowness, true
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)
-	h.State = logstate.NewClient(h.Uplink)
+	h.State = logstate.NewClient(h.Uplink, config.Name, h.Identity.FeatureLevel)
 	voterAddresses, liveVoters := map[string]string{}, map[string]bool{}
 	h.Membership.Subscribe(func(changed service.Member) {
 		if changed.Role == service.RoleVoter {

@@ -68,7 +68,7 @@ func (r *statusReporter) addCursorStatus(status *service.Status) {
 	state := r.consensus.state
 	status.Cursors = cursor.SelectForStatus(cursor.DescribeEntries(state.List(logstate.CursorPrefix)))
 	_ = cursor.LimitPartitionLags(context.Background(), status.Cursors, state) // The replica never fails.
-	status.Warnings = slices.Concat(status.Warnings, state.ListCursorWarnings(), state.ListVersionWarnings())
+	status.Warnings = slices.Concat(status.Warnings, state.ListCursorWarnings(), state.ListVersionWarnings(), state.ListAuditWarnings())
 }
 
 func (c *consensus) listCommitDurations() []time.Duration {

@@ -6,6 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/state/audit"
 )
 
 // These start calls that the voter serves instead of its Server.
@@ -29,6 +30,10 @@ func AuthorizeCall(role service.Role, request []byte) error {
 	isTopicCreation := strings.HasPrefix(record.Key, TopicPrefix) && record.Condition == event.StateCondition{Key: record.Key}
 	if !isTopicCreation && !strings.HasPrefix(record.Key, CursorPrefix) && !strings.HasPrefix(record.Key, KafkaPrefix) && !strings.HasPrefix(record.Key, WriterPrefix) {
 		return problem.Errorf(problem.Forbidden, "only a voter may write the key %.100q, and the caller is a %s", record.Key, role)
+	}
+	// Otherwise one such member could displace the entries without a token, or add entries that no limit refuses.
+	if note := record.Audit; note != nil && (note.TokenID == "" || !audit.IsAboutReaderOrWriter(note.Action) && (note.Action != event.AuditTopicCreate || !isTopicCreation)) {
+		return problem.Errorf(problem.Forbidden, "only a voter may record the action %q with the token ID %q, and the caller is a %s", note.Action, note.TokenID, role)
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/audit"
 	"github.com/quorlog/quorlog/internal/state/keyversion"
 )
 
@@ -49,6 +50,8 @@ type Machine struct {
 	unregisteredTopics unregisteredTopics
 	// trim is the decoded entry of TrimKey.
 	trim Trim
+	// trail is empty below feature level 4.
+	trail audit.Trail
 	// summary is reusable memory for Apply.
 	summary event.PartitionSummary
 }
@@ -121,6 +124,7 @@ func (m *Machine) Apply(batch event.Batch) error {
 			m.unregisteredTopics.addAllNames()
 		}
 	}
+	m.trail.AdvanceTime(m.logPosition.Timestamp)
 	m.registerTopics(batch)
 	m.countEvents(batch)
 	m.applyStateChanges(versionChanges, cursorMoves)
@@ -142,6 +146,7 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 	if exists {
 		modificationIndex = current.Version
 	}
+	note := m.selectAuditNote(record.StateWrite, exists)
 	switch {
 	case m.entries[record.Condition.Key].Version != record.Condition.Version:
 		return verdictConditionFailed
@@ -149,8 +154,14 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		return verdictSuperseded
 	case record.Key == TrimKey && !m.permitsTrim(record.Value), m.unregisteredTopics.forbidsWrite(record.StateWrite):
 		return verdictConditionFailed
+	case note != nil && !m.hasAuditRoom(record.StateWrite, exists):
+		return verdictOverAuditQuota
 	}
-	switch stored := m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.logPosition.Index}, !exists && record.Value != nil); {
+	stored := m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.logPosition.Index}, !exists && record.Value != nil)
+	if note != nil && stored == verdictApplied {
+		m.trail.AddNote(note, m.logPosition.Timestamp, m.getAuditPoolBytes())
+	}
+	switch {
 	case stored != verdictApplied:
 		return stored
 	case record.Key == TrimKey:

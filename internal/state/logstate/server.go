@@ -33,6 +33,8 @@ import (
 //	                                        version uvarint | offset uvarint, or empty unless the topic is versioned (feature level 4)
 //	operationReadRun u8 | keyversion.Run | byte offset uvarint
 //	                                        the result of Run.ReadChunk (feature level 4)
+//	operationReadAudit u8 | service.AuditQuery JSON
+//	                                        service.AuditPage JSON (feature level 4)
 const (
 	operationWrite uint8 = iota + 1
 	operationGet
@@ -47,6 +49,7 @@ const (
 	operationReserve
 	operationGetKeyVersion
 	operationReadRun
+	operationReadAudit
 )
 
 // listOperations has the operation for each budget.ListClass.MaxListBytes.
@@ -75,6 +78,8 @@ func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
 		return s.Replica.serveRunChunk(ctx, decoder)
 	case operationGetKeyVersion:
 		return s.serveKeyVersion(ctx, decoder)
+	case operationReadAudit:
+		return s.serveAuditPage(ctx, decoder.GetRemaining())
 	case operationReserve:
 		return s.serveReservation(ctx, decoder)
 	case operationFindPartitionEnds:
@@ -122,6 +127,9 @@ func (s Server) serveWrite(ctx context.Context, record event.ControlRecord) ([]b
 	// A voter of v0.3.0 would charge the attachment to another quota.
 	if _, attachment := detachFromKey(record.Key, record.Value); attachment != nil && level < wire.FeatureLevel4 {
 		return nil, problem.Errorf(problem.Lagging, "the attachment of %q needs feature level 4, and the leader's state has level %d; retry later", record.Key, level)
+	}
+	if err := s.waitForAuditLevel(ctx, record); err != nil {
+		return nil, err
 	}
 	if err := s.Replica.reservations.beginWrite(ctx, &record); err != nil {
 		return nil, err

@@ -151,7 +151,8 @@ func (r *Registry) insertTopic(ctx context.Context, inserted service.Topic, maxT
 		inserted.FirstOffset = 0
 	}
 	key := logstate.TopicPrefix + inserted.Name
-	_, err = r.state.WriteState(ctx, service.StateWrite{Key: key, Value: logstate.EncodeTopic(inserted), Condition: event.StateCondition{Key: key}})
+	note := auth.NewAuditNote(ctx, event.AuditTopicCreate, inserted.Name, "partition count %d, versioned %t", inserted.PartitionCount, inserted.IsVersioned)
+	_, err = r.state.WriteState(ctx, service.StateWrite{Key: key, Value: logstate.EncodeTopic(inserted), Condition: event.StateCondition{Key: key}, Audit: note})
 	return inserted, err
 }
 

@@ -199,10 +199,14 @@ func TestGatewayCredentialsWriteNoTokenOrArchiveState(t *testing.T) {
 	})
 	gateway.SuggestVoters(status.Assignments, nil, true)
 	defer member.StartComponent(gateway.Run)()
-	state := logstate.NewClient(gateway)
+	state := logstate.NewClient(gateway, "gateway-1", identity.FeatureLevel)
+	writeKey := func(key string) error {
+		_, err := state.WriteState(t.Context(), event.StateWrite{Key: key, Value: []byte{1}})
+		return err
+	}
 	for _, key := range []string{"token/0000000000000000", "archive/manifest"} {
-		waitUntil(t, func() error { return state.PutState(t.Context(), "kafka/test", []byte{1}) })
-		if err := state.PutState(t.Context(), key, []byte{1}); err == nil || !strings.Contains(err.Error(), "only a voter") {
+		waitUntil(t, func() error { return writeKey("kafka/test") })
+		if err := writeKey(key); err == nil || !strings.Contains(err.Error(), "only a voter") {
 			t.Errorf("writing %s has error %v", key, err)
 		}
 		if _, err := state.GetEntry(t.Context(), key); !errors.Is(err, client.ErrNotFound) {

@@ -1,6 +1,7 @@
 package servicetest
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ func (m Member) GetStatus() service.Status { return m.Status }
 func (m Member) ListMembers() []service.Member { return m.Members }
 
 // Attest accepts only Status.AcceptedAttestation.
-func (m Member) Attest(attestation service.Attestation) error {
+func (m Member) Attest(_ context.Context, attestation service.Attestation) error {
 	if attestation != m.Status.AcceptedAttestation {
 		return problem.Errorf(problem.InvalidRequest, "this member is not waiting for attestation %q", attestation)
 	}
