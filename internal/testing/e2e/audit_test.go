@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
 func (c testCluster) readAuditTrail() []client.AuditEntry {
@@ -135,4 +136,34 @@ func TestFloodOfTheAuditTrailIsRefused(t *testing.T) {
 	cluster.startCommand("status").waitForExit(0, "the audit trail has")
 	cluster.runCommand("config", "set", "audit-pool-kib", "32")
 	cluster.expectCommand(token, "cursors delete report", 0, "deleted")
+}
+
+func TestEachVoterRecordsAForkOnce(t *testing.T) {
+	t.Parallel()
+	layout := localcluster.Config{VoterCount: 3, GatewayCount: 1}
+	parentConfig, forkConfig := planCluster(t, layout), planCluster(t, layout)
+	parent := startPlannedCluster(t, parentConfig)
+	parent.runCommand("topics", "create", "payments")
+	requireNoError(t, parent.Stop())
+	copyDataDirectories(t, parentConfig, forkConfig)
+	fork := startPlannedCluster(t, forkConfig)
+	// The voters restart while they may have committed the entry, and not yet removed its file.
+	fork.restartAll()
+	for _, name := range []string{"voter-1", "voter-2", "voter-3"} {
+		waitUntil(t, func() error {
+			if fork.countFiles(name, "audit-orders") > 0 {
+				return fmt.Errorf("%s still has a stored order", name)
+			}
+			return nil
+		})
+	}
+	var actual []string
+	for _, entry := range fork.readAuditTrail() {
+		if entry.Action != event.AuditVoterAssign {
+			actual = append(actual, fmt.Sprint(entry.Action, " ", entry.Target))
+		}
+	}
+	if slices.Sort(actual); !slices.Equal(actual, []string{"cluster.fork voter-1", "cluster.fork voter-2", "cluster.fork voter-3", "topic.create payments"}) {
+		t.Errorf("the fork has the trail %q", actual)
+	}
 }
