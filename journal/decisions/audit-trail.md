@@ -46,3 +46,15 @@ Without credentials the inference would add a leader read to every save, and is 
 
 An attestation is what lets a cluster commit again, so its entry cannot commit first. The voter syncs the order to a file, acts, and commits the entry later. A key holds the ID of the slot's
 last recorded order, so a crash between the commit and the file's removal repeats nothing. A fork uses the same file. A transfer of leadership has a working log, so its order commits first.
+
+## Sizes and times
+
+One run on a heavily loaded machine, with 3 voters and TLS on loopback, so the times are upper bounds. 64 goroutines with one admin token set cursors until the refusal, which came after 50,801 entries in 12.7 s.
+The checkpoint then had 5.0 MB. A transfer of leadership and a token's listing still worked.
+
+| Read | Empty trail | 50,801 entries |
+|---|---|---|
+| `quorlog audit` | 39 ms | 1.5 s, or 0.9 s with `--json` |
+| `quorlog audit --since 2s`, without a match | | 25 ms |
+| `GET /v1/audit` with a new TLS connection, 1,000 entries | | 30 ms |
+| The same for the newest 100 | | 14 ms |
