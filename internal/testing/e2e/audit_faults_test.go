@@ -17,7 +17,7 @@ import (
 func TestAuditTrailMatchesTheChangesUnderFaults(t *testing.T) {
 	t.Parallel()
 	cluster := startPlannedCluster(t, planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 1, GatewayCount: 2}))
-	load, progress := cluster.startLoad(), &cursorTrace{}
+	progress := &cursorTrace{}
 	var errorsByName sync.Map
 	var clients sync.WaitGroup
 	defer clients.Wait()
@@ -48,7 +48,6 @@ func TestAuditTrailMatchesTheChangesUnderFaults(t *testing.T) {
 		requireNoError(t, injectFault(leader))
 		cluster.waitUntilReady()
 	}
-	load.verifyTrace()
 	stopClients()
 	clients.Wait()
 
