@@ -21,10 +21,16 @@ var (
 func (c *connection) serveCreateTopics(ctx context.Context, received *request, body *kmsg.CreateTopicsRequest) kmsg.Response {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	voterCount := len(c.Backend.GetStatus().Voters)
+	voterCount, mentionCounts := len(c.Backend.GetStatus().Voters), map[string]int{}
+	for _, requested := range body.Topics {
+		mentionCounts[requested.Topic]++
+	}
 	return &kmsg.CreateTopicsResponse{Topics: mapSlice(body.Topics, func(requested kmsg.CreateTopicsRequestTopic) kmsg.CreateTopicsResponseTopic {
 		result := kmsg.NewCreateTopicsResponseTopic()
 		created, err := c.checkTopicCreation(ctx, received, requested, voterCount)
+		if mentionCounts[requested.Topic] > 1 {
+			err = fmt.Errorf("the request names topic %.255q more than once: %w", requested.Topic, kerr.InvalidRequest)
+		}
 		if err == nil && !body.ValidateOnly {
 			err = c.createTopic(ctx, created)
 		}

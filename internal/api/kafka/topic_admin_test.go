@@ -87,3 +87,15 @@ func TestCreateTopics(t *testing.T) {
 		}
 	}
 }
+
+func TestCreateTopicsRefusesARepeatedName(t *testing.T) {
+	conn := dialNewServer(t, newConfig(servicetest.NewLog()))
+	body := &kmsg.CreateTopicsRequest{Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "a", NumPartitions: 1}, {Topic: "b", NumPartitions: 1}, {Topic: "a", NumPartitions: 2}}}
+	results := conn.roundTrip(body).(*kmsg.CreateTopicsResponse).Topics
+	for index, expected := range []*kerr.Error{kerr.InvalidRequest, nil, kerr.InvalidRequest} {
+		requireCode(t, results[index].ErrorCode, expected)
+	}
+	if found := conn.describeTopic(kmsg.MetadataRequestTopic{Topic: new("a")}, false); len(found.Partitions) > 0 {
+		t.Errorf("the repeated topic has %d partitions", len(found.Partitions))
+	}
+}
