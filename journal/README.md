@@ -121,6 +121,7 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [kafka-large-requests](decisions/kafka-large-requests.md): Large Kafka requests are scanned, and charged for their entries
 - [kafka-replicated-groups](decisions/kafka-replicated-groups.md): Kafka groups and commit metadata in the replicated state
 - [partition-counts](decisions/partition-counts.md): The voters count each partition's events
+- [dense-kafka-offsets](decisions/dense-kafka-offsets.md): The design of dense offsets and of topic deletion, which are not built, and kafka-go's suite
 - [requiring-wire-version-3](decisions/requiring-wire-version-3.md): Members and clients need wire version 3
 - [kafka-python-iterator](decisions/kafka-python-iterator.md): kafka-python's iterator
 - [append-front-ends](decisions/append-front-ends.md): The cost of an append in the native and HTTP servers
