@@ -8,12 +8,18 @@ import (
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
-type (
-	// Topic is a Name, a PartitionCount and an IsVersioned that never change, and a FirstOffset that none of its events precedes.
-	Topic = service.Topic
-	// ProducerPartition is the partition that a producer chose for an event. With the zero value, the key decides.
-	ProducerPartition = event.ProducerPartition
-)
+// Topic is a name with a partition count, which never changes.
+type Topic struct {
+	Name           string `json:"name"`
+	PartitionCount int    `json:"partition_count"`
+	// FirstOffset is not after the topic's first event.
+	FirstOffset Offset `json:"first_offset"`
+	// IsVersioned means that each event needs a key and an Event.Version. It never changes, and needs feature level 4.
+	IsVersioned bool `json:"versioned,omitzero"`
+}
+
+// ProducerPartition is the partition that a producer chose for an event. With the zero value, the key decides, and the Index method returns -1.
+type ProducerPartition = event.ProducerPartition
 
 // The partition counts of topics.
 const (
@@ -28,16 +34,16 @@ func NewProducerPartition(index int32) ProducerPartition { return event.NewProdu
 // which a partitionCount of 0 selects. If the topic exists with another count, the error is [ErrVersionConflict].
 // Otherwise repeating the call is harmless, also after an error.
 func (c *Client) CreateTopic(ctx context.Context, name string, partitionCount int) (Topic, error) {
-	return c.createTopic(ctx, Topic{Name: name, PartitionCount: partitionCount})
+	return c.createTopic(ctx, service.Topic{Name: name, PartitionCount: partitionCount})
 }
 
 // CreateVersionedTopic is [Client.CreateTopic] for a topic that stores an [Event] only if its Version is the next of its Key.
 // If the topic exists and is not versioned, the error is [ErrVersionConflict].
 func (c *Client) CreateVersionedTopic(ctx context.Context, name string, partitionCount int) (Topic, error) {
-	return c.createTopic(ctx, Topic{Name: name, PartitionCount: partitionCount, IsVersioned: true})
+	return c.createTopic(ctx, service.Topic{Name: name, PartitionCount: partitionCount, IsVersioned: true})
 }
 
-func (c *Client) createTopic(ctx context.Context, requested Topic) (created Topic, err error) {
+func (c *Client) createTopic(ctx context.Context, requested service.Topic) (created Topic, err error) {
 	requested, err = requested.Normalize()
 	if err == nil {
 		err = c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindCreateTopic, Topic: &requested}, &created)
@@ -48,7 +54,7 @@ func (c *Client) createTopic(ctx context.Context, requested Topic) (created Topi
 // GetTopic returns [ErrNotFound] if the topic does not exist.
 func (c *Client) GetTopic(ctx context.Context, name string) (topic Topic, err error) {
 	if err = event.ValidateTopic(name); err == nil {
-		err = c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindGetTopic, Topic: &Topic{Name: name}}, &topic)
+		err = c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindGetTopic, Topic: &service.Topic{Name: name}}, &topic)
 	}
 	return topic, err
 }

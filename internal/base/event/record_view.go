@@ -130,7 +130,7 @@ func (v *RecordView) scanHeaders(decoder *wire.Decoder) {
 	hasNullValue := false
 	for range headerCount {
 		header := readHeader(decoder, v.hasNullValue)
-		v.headerBytes, hasNullValue = v.headerBytes+header.getSize(), hasNullValue || header.IsValueNull
+		v.headerBytes, hasNullValue = v.headerBytes+getHeaderSize(&header), hasNullValue || header.IsValueNull
 	}
 	if v.hasNullValue && !hasNullValue {
 		decoder.Failf("event has the null header value flag and no such value")

@@ -123,7 +123,7 @@ type CommitBlocker struct {
 }
 
 // CatchUpProgress describes a running copy of history.
-type CatchUpProgress struct {
+type CatchUpProgress = struct {
 	EndOffset        event.Offset `json:"end_offset"`
 	TargetEndOffset  event.Offset `json:"target_end_offset"`
 	CopiedBytes      int64        `json:"copied_bytes"`
