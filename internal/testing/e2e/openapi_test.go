@@ -33,6 +33,7 @@ type openAPIChecker struct {
 func newOpenAPIChecker(t *testing.T) *openAPIChecker {
 	document, err := openapi3.NewLoader().LoadFromFile("../../../docs/openapi.yaml")
 	requireNoError(t, err)
+	requireNoError(t, document.Validate(t.Context()))
 	// Clients must accept new fields, but this server must send no undocumented one.
 	for _, schema := range document.Components.Schemas {
 		if len(schema.Value.Properties) > 0 {
