@@ -60,8 +60,8 @@ func (r copyingReader) Read(ctx context.Context, request service.ReadRequest) (s
 	return copyPage(page), err
 }
 
-func (r copyingReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	return r.Reader.Tail(ctx, from, func(page service.Page) error { return deliver(copyPage(page)) })
+func (r copyingReader) OpenTail(ctx context.Context, from event.Offset) service.Tail {
+	return service.TransformPages(r.Reader.OpenTail(ctx, from), func(page service.Page) (service.Page, error) { return copyPage(page), nil })
 }
 
 func copyPage(page service.Page) service.Page {

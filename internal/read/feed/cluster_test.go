@@ -321,7 +321,7 @@ func (c *testCluster) startTail(m *testMember, from, end event.Offset) <-chan er
 	errComplete := errors.New("complete")
 	result := make(chan error, 1)
 	go func() {
-		err := m.Tail(c.ctx, from, func(page service.Page) error {
+		err := service.DeliverPages(m.OpenTail(c.ctx, from), func(page service.Page) error {
 			if page.From != from {
 				return fmt.Errorf("the page starts at offset %d, expected %d", page.From, from)
 			}

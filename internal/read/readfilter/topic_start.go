@@ -37,9 +37,9 @@ func (r *topicStartReader) Read(ctx context.Context, request service.ReadRequest
 	return page, err
 }
 
-func (r *topicStartReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	return r.source.Tail(ctx, r.findStart(ctx, from), func(page service.Page) error {
+func (r *topicStartReader) OpenTail(ctx context.Context, from event.Offset) service.Tail {
+	return service.TransformPages(r.source.OpenTail(ctx, r.findStart(ctx, from)), func(page service.Page) (service.Page, error) {
 		page.From, from = from, page.NextOffset
-		return deliver(page)
+		return page, nil
 	})
 }

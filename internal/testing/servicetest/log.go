@@ -169,17 +169,12 @@ func (l *Log) getPage(request service.ReadRequest) (service.Page, <-chan struct{
 	return page, l.extended.Subscribe()
 }
 
-// Tail implements service.Reader.
-func (l *Log) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	for ctx.Err() == nil {
-		page, err := l.Read(ctx, service.ReadRequest{From: from, Limit: service.MaxPageEvents, Wait: keepAliveInterval, Consistency: service.ConsistencyFollower})
-		if err == nil {
-			err = deliver(page)
+// OpenTail implements service.Reader.
+func (l *Log) OpenTail(ctx context.Context, from event.Offset) service.Tail {
+	return NewPollingTail(from, func(from event.Offset) (service.Page, error) {
+		if ctx.Err() != nil {
+			return service.Page{}, ctx.Err()
 		}
-		if err != nil {
-			return err
-		}
-		from = page.NextOffset
-	}
-	return ctx.Err()
+		return l.Read(ctx, service.ReadRequest{From: from, Limit: service.MaxPageEvents, Wait: keepAliveInterval, Consistency: service.ConsistencyFollower})
+	})
 }
