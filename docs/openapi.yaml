@@ -614,6 +614,7 @@ components:
           enum: [invalid_request, unauthenticated, forbidden, not_found, trimmed, history_mismatch, predecessor_missing, version_conflict, fenced,
             too_large, request_id_conflict, overloaded, quota_exceeded, no_quorum, lagging, outcome_unknown, storage_full, superseded]
         detail: {type: string, description: The cause and the remedy}
+        permanent: {type: boolean, description: "True if a condition has failed for good, so that no attempt of the append is or will be stored"}
         outcome: {type: string, enum: [refused, unknown], description: With unknown the append may be stored. Retry it with the same request ID.}
         status: {type: integer}
         title: {type: string}
@@ -724,6 +725,9 @@ components:
         zone: {type: string}
         cross_zone_sent_bytes: {type: integer, format: int64}
         draining: {type: boolean}
+        slow: {type: boolean}
+        damaged: {type: boolean}
+        reduced: {type: boolean}
         settings: {type: array, items: {$ref: "#/components/schemas/Setting"}}
         learners: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
         accepted_attestation: {type: string}

@@ -47,10 +47,12 @@ func (r *statusReporter) getStatus() service.Status {
 		status.Warnings = append(status.Warnings, service.WarmUpWarning)
 	}
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches %s, first %s; they are repaired once a member that has them is reachable", len(damage), service.DamageWarningPart, damage[0]))
+		status.IsDamaged = true
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches are damaged, first %s; they are repaired once a member that has them is reachable", len(damage), damage[0]))
 	}
 	if failures := r.storage.store.Log().ListOpenFailures(); len(failures) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%d segments %s and cannot be opened or repaired, first: %v; stop this voter and repair its file system, or replace its disk", len(failures), service.DamageWarningPart, failures[0]))
+		status.IsDamaged = true
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%d segments are damaged and cannot be opened or repaired, first: %v; stop this voter and repair its file system, or replace its disk", len(failures), failures[0]))
 	}
 	if err := c.log.CheckDivergence(); err != nil {
 		status.Warnings = append(status.Warnings, problem.Convert(err, problem.Lagging).Detail)

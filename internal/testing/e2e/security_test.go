@@ -166,7 +166,7 @@ func TestWipedVoterWithoutPeersShowsItsStatusOnlyToTheKeyHolder(t *testing.T) {
 		})
 	}
 	for request, expected := range map[string]string{
-		"GET /v1/status":   `{"name":"voter-1","role":"voter","state":"recovering","version":"","leader":null,"term":0,"end_offset":0,"start_offset":0,"has_quorum":false,"waiting_for":["voter-2","voter-3"],"ready":false,"cluster_id":"","warnings":["` + service.ReducedStatusWarning + `"]}`,
+		"GET /v1/status":   `{"name":"voter-1","role":"voter","state":"recovering","version":"","leader":null,"term":0,"end_offset":0,"start_offset":0,"has_quorum":false,"waiting_for":["voter-2","voter-3"],"ready":false,"reduced":true,"cluster_id":"","warnings":["` + service.ReducedStatusWarning + `"]}`,
 		"GET /v1/members":  `{"members":[{"name":"voter-1","role":"voter","state":"alive","phi":null,"address":"","http_url":""}]}`,
 		"GET /v1/replicas": `"status":503`,
 		"GET /metrics":     `"status":503`,
