@@ -188,7 +188,7 @@ func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, req
 	} else if result.err == nil {
 		result.err = checkSelection(request.Query, result.batches)
 	}
-	f.log.recordSourceResult(source.Endpoint, result.err)
+	f.log.exclusions.recordResult(source.Endpoint, result.err)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if result.err == nil {
