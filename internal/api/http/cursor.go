@@ -40,13 +40,9 @@ func (h *handler) serveCursors(response http.ResponseWriter, request *http.Reque
 }
 
 func (h *handler) serveCursor(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	ctx, cancel := newBackendContext(request)
-	defer cancel()
-	cursor, err := h.backend.GetCursor(ctx, strings.TrimPrefix(request.URL.Path, cursorPathPrefix))
-	if err != nil {
-		return err
-	}
-	return h.writeDocument(response, request, cursor)
+	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+		return h.backend.GetCursor(ctx, strings.TrimPrefix(request.URL.Path, cursorPathPrefix))
+	})
 }
 
 // serveCursorWrite serves PUT and DELETE.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 
@@ -39,13 +40,9 @@ func (h *handler) serveElections(response http.ResponseWriter, request *http.Req
 }
 
 func (h *handler) serveUsage(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	ctx, cancel := newBackendContext(request)
-	defer cancel()
-	usage, err := h.backend.ReportUsage(ctx)
-	if err != nil {
-		return err
-	}
-	return h.writeDocument(response, request, usage)
+	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+		return h.backend.ReportUsage(ctx)
+	})
 }
 
 func (h *handler) serveHealth(response http.ResponseWriter, request *http.Request, _ url.Values) error {

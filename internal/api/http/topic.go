@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/url"
@@ -16,23 +17,16 @@ import (
 const topicPathPrefix = "/v1/topics/"
 
 func (h *handler) serveTopics(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	ctx, cancel := newBackendContext(request)
-	defer cancel()
-	topics, err := h.backend.ListTopics(ctx)
-	if err != nil {
-		return err
-	}
-	return h.writeDocument(response, request, map[string][]service.Topic{"topics": topics})
+	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+		topics, err := h.backend.ListTopics(ctx)
+		return map[string][]service.Topic{"topics": topics}, err
+	})
 }
 
 func (h *handler) serveTopic(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	ctx, cancel := newBackendContext(request)
-	defer cancel()
-	topic, err := h.backend.GetTopic(ctx, strings.TrimPrefix(request.URL.Path, topicPathPrefix))
-	if err != nil {
-		return err
-	}
-	return h.writeDocument(response, request, topic)
+	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+		return h.backend.GetTopic(ctx, strings.TrimPrefix(request.URL.Path, topicPathPrefix))
+	})
 }
 
 func (h *handler) serveTopicCreation(response http.ResponseWriter, request *http.Request, _ url.Values) error {
