@@ -82,6 +82,7 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [source-proofs](decisions/source-proofs.md): How members and clients tell their cluster from a copy of it
 - [reader-convergence](decisions/reader-convergence.md): How a lagging reader reaches the tail at peak load
 - [read-filters](decisions/read-filters.md): Filtered pages and `tail --cursor`
+- [pulled-tails](decisions/pulled-tails.md): Each layer of a tail returns one page for each call
 - [key-index](decisions/key-index.md): An index of keys that followers share, also through the archive
 - [cursor-delivery](decisions/cursor-delivery.md): When `tail --cursor` may count an event as delivered
 - [cursor-quotas](decisions/cursor-quotas.md): Abandoned cursors and random group IDs
@@ -125,6 +126,8 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [kafka-python-iterator](decisions/kafka-python-iterator.md): kafka-python's iterator
 - [append-front-ends](decisions/append-front-ends.md): The cost of an append in the native and HTTP servers
 - [client-sender](decisions/client-sender.md): One sender in the Go client
+- [client-public-types](decisions/client-public-types.md): The Go client declares its own types, and converts them without a copy
+- [fields-instead-of-text](decisions/fields-instead-of-text.md): Programs decide from fields, and not from messages
 - [kafka-producer-state-machine](decisions/kafka-producer-state-machine.md): A Kafka producer's batches are decided in one state machine
 
 ## Security
@@ -164,5 +167,7 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [operator-mistakes](decisions/operator-mistakes.md): Wrong directories, duplicate names and clock steps as faults; what Go clients wait
 - [producer-waits](decisions/producer-waits.md): A load of default Go clients, and delay without netem
 - [package-tree](decisions/package-tree.md): Directories for the subsystems
+- [nested-modules](decisions/nested-modules.md): Test-only dependencies are in nested modules
+- [large-types](decisions/large-types.md): The largest types, and which of them were split
 - [ci-queue](decisions/ci-queue.md): CI as one queue of jobs
 - [checks-on-a-slow-machine](decisions/checks-on-a-slow-machine.md): Cases and scenarios on a slow machine

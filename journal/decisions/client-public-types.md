@@ -1,0 +1,45 @@
+# The Go client declares its own types
+
+## Problem
+
+The client's types were aliases of internal ones. `go doc ./client Event` printed `type Event = event.Event` and no field. Programs also saw fields
+that only members use: `ReadRequest.OmitsEvents`, `Cursor.KafkaMetadata`, `Topic.KafkaConfigs` and `Status.Origin`. Programs that follow
+the docs of v0.3.0 had to keep compiling, and `Append` and `Tail` could not get a copy or an allocation.
+
+## Options
+
+Only the last was built. The others fail by Go's rules.
+
+| Option | Result |
+|---|---|
+| `type Event event.Event` | `go doc` shows no field. |
+| Move the types to a public package that `client` and the members import | `go doc ./client Event` still shows an alias, and the internal fields become public. |
+| Declare them in `client`, and let the members import that | An import cycle, because the client uses the protocol's packages. |
+| Separate structs, converted field by field | `[]Event` and every `[]Header` need a new slice for each append and each record. |
+| Separate structs, cast through `unsafe.Pointer` | No copy, but a field that is added on one side corrupts memory and still compiles. |
+| Generate the declarations | Needs the same conversions, and the comments would describe the members' use of each field. |
+| Declare the same fields twice, and let the compiler compare them | Chosen |
+
+## Choice
+
+Go converts between struct types whose fields have identical types, and between pointers to them. Two named `Header` types are not identical, so `Event` would
+not convert. Two aliases of the same struct literal are, and `go doc` prints that literal with its comments. There are thus three kinds:
+
+| Kind | Types | What keeps both sides equal |
+|---|---|---|
+| Alias of a struct literal, on both sides | `Header`, `PartitionSet`, `Fence`, `Credentials`, `Election`, `TrimResult` and the others without methods | They are one type. |
+| Named, and converted whole | `Event`, `Receipt`, `Filter`, `Conditions`, `Member` | The conversion compiles only while they are. `[]Event` becomes `[]event.Event` through `unsafe.Slice` of a converted pointer. |
+| Named, and assigned by field or decoded from JSON | `Record`, `ReadRequest`, `Cursor`, `CursorStatus`, `Topic`, `Status` | `TestPublicTypesHaveAllFieldsExceptInternalOnes` |
+
+Methods such as `Event.Size` call the internal ones, so only declarations are repeated. Validation and encoding are not.
+
+## Costs
+
+- A new field must be declared twice. Forgetting it fails the build or that test.
+- An alias of a struct literal has no methods, and `%T` prints its fields instead of a name. Six internal methods became functions or moved to their containers.
+- Methods that were visible by accident are gone, such as `Receipt.Encode`, `Filter.Matches` and `ReadRequest.Normalize`. No page named them.
+- The operators' reports inside `Status`, such as `Archive`, still have internal types. `docs/openapi.yaml` describes them.
+
+## Measurements
+
+Not measured yet.
