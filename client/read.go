@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -202,7 +203,7 @@ func decodePage(received service.Page) (page Page, err error) {
 		if err != nil {
 			return Page{}, err
 		}
-		records = append(records, Record{})
+		records = slices.Grow(records, 1)[:len(records)+1]
 		records[len(records)-1].assign(&record)
 	}
 	return Page{
