@@ -42,4 +42,16 @@ Methods such as `Event.Size` call the internal ones, so only declarations are re
 
 ## Measurements
 
-Not measured yet.
+`go test ./client -run '^$' -bench 'ConcurrentAppends|TailReplay' -benchmem -cpu 8`, on an idle 32-core machine, before and after alternately. "After" also has [pulled tails](pulled-tails.md).
+
+| Benchmark | Before | After | Allocations |
+|---|---|---|---|
+| Replay of 400,000 events, first version, ms | 126, 132, 140 | 140, 139, 145 | Equal |
+| The same with one copy less, ms | 138, 126, 125, 131, 127 | 132, 128, 123, 159, 133 | 430 more of 415,300 |
+| `Append`, first series, µs | 2.41, 2.84, 2.56 | 2.89, 2.90, 2.68 | 9 and 9 |
+| `Append`, second series, µs | 2.83, 2.30, 2.31, 2.30, 2.22 | 2.66, 2.37, 2.64, 2.38, 3.29 | 9 and 9 |
+
+The first version copied each record once more, so `DecodeRecords` now keeps three strings of the previous record instead of all of it. As three variables, those strings cost two more allocations
+for each page. As one struct they cost none: 415,388 allocations against 415,396 before, on two threads.
+
+`Append` was slower in seven of eight pairs, with overlapping ranges. Of 66 disassembled functions on its path only `appendEvents` changed in length, by 30 instructions, which cannot explain 0.3 µs. No run has settled it.

@@ -20,4 +20,12 @@ The expectation that no tail would be restarted was wrong. A reader that waits f
 
 ## Measurements
 
-Not measured yet.
+Before and after alternately, in two series on an idle 32-core machine:
+
+| Benchmark | Before | After |
+|---|---|---|
+| `BenchmarkReplayThroughFollower` of `read/feed`, ms | 102, 83, 94; 103, 83, 79, 78, 80 | 109, 100, 97; 82, 79, 80, 88, 84 |
+| `BenchmarkFilteredTails/partition`, median lag in ms | 12, 12, 12; 69, 11, 11, 11, 11 | 12, 11, 13; 11, 11, 11, 12, 11 |
+| The same, p99 | 52, 86, 76; 290, 58, 43, 61, 61 | 61, 117, 138; 43, 44, 55, 99, 54 |
+
+Neither the times nor the allocations show a change beyond the spread between runs.
