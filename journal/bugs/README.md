@@ -376,6 +376,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [unreadable-batch-passes-for-equal-history](unreadable-batch-passes-for-equal-history.md): An unreadable archived batch passed for an equal history
 - [hang-920-group-consumer-resumes-late](hang-920-group-consumer-resumes-late.md): A franz-go group consumer resumed late after an outage
 - [hang-1321-late-follower-adds-load](hang-1321-late-follower-adds-load.md): A follower without enough CPU time made itself later
+- [hang-1660-hang-1661-waits-of-restarted-voters](hang-1660-hang-1661-waits-of-restarted-voters.md): Two waits of restarted voters
 - [hang-1700-hang-1701-franz-go-keeps-stale-node-ids](hang-1700-hang-1701-franz-go-keeps-stale-node-ids.md): franz-go consumers kept a stale node ID
 - [hang-1860-lost-candidate-refuses-catch-up](hang-1860-lost-candidate-refuses-catch-up.md): A candidate that cannot hear the winner stops copying the log
 - [audit-of-padding-and-stripes](audit-of-padding-and-stripes.md): An audit of padding, stripes and the leader's new commit
