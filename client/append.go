@@ -32,7 +32,7 @@ func (c *Client) AppendIf(ctx context.Context, requestID string, conditions Cond
 }
 
 func (c *Client) appendEvents(ctx context.Context, requestID, after string, conditions *Conditions, events []Event) (Receipt, error) {
-	request, err := event.PrepareAppend(requestID, after, events)
+	request, err := event.PrepareAppend(requestID, after, convertEvents(events))
 	if err == nil {
 		request.Conditions, err = c.encodeConditions(ctx, conditions)
 	}
@@ -41,7 +41,7 @@ func (c *Client) appendEvents(ctx context.Context, requestID, after string, cond
 	}
 	waiter := callWaiters.Get().(*callWaiter)
 	defer callWaiters.Put(waiter)
-	call := &appendCall{pending: pendingAppend{request: request, events: events, finished: waiter.finished}}
+	call := &appendCall{pending: pendingAppend{request: request, events: convertEvents(events), finished: waiter.finished}}
 	call.stream.ctx, call.stream.startTime, call.stream.queue = ctx, time.Now(), call.queue[:0]
 	var hasDeadline bool
 	var expired <-chan time.Time
@@ -92,7 +92,7 @@ func (c *Client) FindRequest(ctx context.Context, requestID string) (Receipt, er
 	var receipt Receipt
 	err := c.runLeaderQuery(ctx, func(current *session) error {
 		reply, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindFind, RequestID: requestID})
-		receipt = reply.Receipt
+		receipt = Receipt(reply.Receipt)
 		return err
 	})
 	c.view.observeReceipt(requestID, receipt)

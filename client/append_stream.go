@@ -24,7 +24,7 @@ const (
 type pendingAppend struct {
 	request event.Append
 	// A call of Client.Append has the caller's events instead of request.Payload.
-	events []Event
+	events []event.Event
 	// finished gets one element.
 	finished chan struct{}
 	// These three belong to a Producer.

@@ -58,10 +58,14 @@ type Config struct {
 	Credentials Credentials
 }
 
-// Credentials holds the cluster's CA certificates, as CAFile or CAPEM, and a token, as TokenFile
-// or Token. Files are read again for each new connection, so they can be replaced while the
-// client runs. With the zero value, the client uses no TLS.
-type Credentials = credentials.ClientSource
+// Credentials holds the cluster's CA certificates and a token. Files are read again for each new connection,
+// so they can be replaced while the client runs. With the zero value, the client uses no TLS.
+type Credentials = struct {
+	// CAFile is the path of the cluster's ca.pem. CAPEM is its content, as an alternative.
+	CAFile, CAPEM string
+	// TokenFile is the path of a file that holds the token. Token is its content, as an alternative.
+	TokenFile, Token string
+}
 
 // NewDirectoryCredentials names the files ca.pem and token in directory. For "" it returns the zero value.
 func NewDirectoryCredentials(directory string) Credentials {

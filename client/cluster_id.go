@@ -54,7 +54,7 @@ func (c *Client) checkPosition(ctx context.Context, current *session, nextOffset
 
 // encodeConditions guards a cursor move like the save of a cursor. It asks a server only until the cluster is known, or if that was restored.
 func (c *Client) encodeConditions(ctx context.Context, conditions *Conditions) (event.EncodedConditions, error) {
-	encoded, err := conditions.Encode()
+	encoded, err := event.Conditions(*conditions).Encode()
 	if err != nil || conditions.Cursor.Name == "" || c.trustsOffsets {
 		return encoded, err
 	}

@@ -9,17 +9,33 @@ import (
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
-type (
-	// Conditions must hold at an append's position in the log. Its Fence and its Cursor are both optional.
-	Conditions = event.Conditions
-	// Fence is the Name and an Epoch of a writer. It holds until a later epoch starts.
-	Fence = event.Fence
-	// CursorMove holds while the cursor with Name is at the offset From. The commit that stores the append moves it to To.
-	CursorMove = event.CursorMove
-	// Writer is the latest Fence of a name, and the token name that is its Owner. Another token, unless
-	// it is an admin's, gets [ErrForbidden] when it starts or deletes the writer.
-	Writer = service.Writer
-)
+// Conditions must hold at an append's position in the log. Both are optional.
+// They are not part of the content, so a retry may state others.
+type Conditions struct {
+	// Fence must be the latest epoch of its writer.
+	Fence Fence
+	// Cursor must be at From. The commit that stores the append moves it to To.
+	Cursor CursorMove
+}
+
+// Fence is an epoch of a writer, from [Client.StartWriter]. It holds until a later epoch starts. The zero value is no fence.
+type Fence = struct {
+	Name  string `json:"name"`
+	Epoch uint64 `json:"epoch"`
+}
+
+// CursorMove changes the next offset of the cursor with Name. The zero value is no move.
+type CursorMove = struct {
+	Name     string
+	From, To Offset
+}
+
+// Writer is the latest epoch of a name. A token other than its Owner gets [ErrForbidden] when it starts or deletes it.
+type Writer = struct {
+	Fence
+	// Owner is the token name that may start and delete the writer, besides admins. If it is empty, any may.
+	Owner string `json:"owner,omitempty"`
+}
 
 // ReadLast returns the newest event of key in topic, or in the whole log if topic is empty. It sees every append acknowledged
 // before the call. Without such an event it returns [ErrNotFound] and the zero Record, whose Version 0 is that of a new key.

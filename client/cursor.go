@@ -17,14 +17,26 @@ import (
 // or that a topic exists with other properties.
 var ErrVersionConflict error = problem.VersionConflict
 
-type (
-	// Cursor is a reader's position, stored in the cluster: a Name, the NextOffset to process,
-	// a Version that rises with each write, and the token name that is its Owner. Another token,
-	// unless it is an admin's, gets [ErrForbidden] for a write.
-	Cursor = service.Cursor
-	// CursorStatus is a Cursor and its Lag, in events.
-	CursorStatus = service.CursorStatus
-)
+// Cursor is a reader's named position, stored in the cluster.
+type Cursor struct {
+	Name string `json:"name"`
+	// NextOffset is the first offset that the reader has not processed.
+	NextOffset Offset `json:"next_offset"`
+	// Version rises with each write, and is never reused.
+	Version Index `json:"version"`
+	// Owner is the token name that may change the cursor, besides admins. Others get [ErrForbidden]. If it is empty, any may.
+	Owner string `json:"owner,omitempty"`
+	// HasNoKafkaOffset means that the last commit was Kafka's -1, so that Kafka consumers apply their reset policy. Other readers use NextOffset.
+	HasNoKafkaOffset bool `json:"has_no_kafka_offset,omitempty"`
+}
+
+// CursorStatus is a Cursor with its Lag: the number of events from it to the end of the log, or to that of its Kafka partition.
+type CursorStatus struct {
+	Cursor
+	Lag uint64 `json:"lag"`
+	// HasConsumers means that the cursor's Kafka group has consumers. Only ListCursors sets it.
+	HasConsumers bool `json:"has_consumers,omitempty"`
+}
 
 // GetCursor sees every write acknowledged before the call. If the cursor does not exist, it
 // returns [ErrNotFound] and a Cursor with only the name, which [Client.AdvanceCursor] creates.
@@ -48,6 +60,11 @@ func (c *Client) ListCursors(ctx context.Context, prefix string) (cursors []Curs
 // with an unknown outcome never overwrites a later one.
 func (c *Client) SaveCursor(ctx context.Context, name string, nextOffset Offset) (Cursor, error) {
 	return c.writeCursor(ctx, service.CursorWrite{Name: name, NextOffset: nextOffset})
+}
+
+// SetCursor is [Client.SaveCursor] for an operator's change, which the audit trail always records.
+func (c *Client) SetCursor(ctx context.Context, name string, nextOffset Offset) (Cursor, error) {
+	return c.writeCursor(ctx, service.CursorWrite{Name: name, NextOffset: nextOffset, IsAudited: true})
 }
 
 // AdvanceCursor is [Client.SaveCursor] on the condition that the cursor still has the version of
@@ -103,7 +120,9 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 					return err
 				}
 			}
-			err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindWriteCursor, Cursor: &write}, &written)
+			sent := write
+			sent.IsAudited = write.IsAudited && current.conn.Version() >= wire.Version4 // The cluster of an older member has no audit trail.
+			err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindWriteCursor, Cursor: &sent}, &written)
 			if !errors.Is(err, problem.StaleTicket) {
 				// A conflict, like a stale ticket, is the result of all attempts with this ticket.
 				hasUnknownAttempt = !errors.Is(err, ErrVersionConflict) && (hasUnknownAttempt || !isRefusal(err))

@@ -110,6 +110,6 @@ func (s *serverSet) recordDrain(address string, drainTimeout time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if known := s.findLocked(address); known != nil {
-		known.drainEndTime = time.Now().Add(drainTimeout)
+		known.returnTime = time.Now().Add(drainTimeout).Add(time.Duration(rand.Float64() * float64(min(drainTimeout, maxReturnSpread))))
 	}
 }

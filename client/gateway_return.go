@@ -29,10 +29,13 @@ func (p *sessionPool) returnToGateway(current *session, delays backoff.Policy, f
 		if !current.isLeaderVerified.Load() {
 			continue
 		}
-		if gateway, isFound := findGateway(); isFound && !p.replaceWithGateway(current, gateway) {
+		gateway, isFound := findGateway()
+		if isFound && !p.replaceWithGateway(current, gateway) {
 			p.servers.recordFailure(gateway.address)
 		}
-		delay = delays.GetDelay(delay)
+		if isFound || !p.servers.awaitsReturnTime() {
+			delay = delays.GetDelay(delay)
+		}
 	}
 }
 
@@ -44,7 +47,7 @@ func (p *sessionPool) replaceWithGateway(current *session, gateway server) (hasM
 		return false
 	}
 	// The client may have left this gateway because it was slow.
-	mayBeSlow := current.role == service.RoleGateway && gateway.drainEndTime.IsZero()
+	mayBeSlow := current.role == service.RoleGateway && gateway.returnTime.IsZero()
 	if opened.role != service.RoleGateway || mayBeSlow && !p.isAsFast(opened, current) {
 		opened.close()
 		return false
@@ -85,11 +88,11 @@ func (s *serverSet) listLeftGateways(currentAddress string) (left []server) {
 	return left
 }
 
-// findLeftGateway takes those gateways in turn. One that has announced its stop is due after its drain, and any other after failurePenalty.
+// findLeftGateway takes those gateways in turn. One that has announced its stop is due at its returnTime, and any other after failurePenalty.
 func (s *serverSet) findLeftGateway(currentAddress string) (server, bool) {
 	due := slices.DeleteFunc(s.listLeftGateways(currentAddress), func(known server) bool {
-		if !known.drainEndTime.IsZero() {
-			return time.Now().Before(known.drainEndTime)
+		if !known.returnTime.IsZero() {
+			return time.Now().Before(known.returnTime)
 		}
 		return time.Since(known.failureTime) <= failurePenalty
 	})
@@ -99,13 +102,20 @@ func (s *serverSet) findLeftGateway(currentAddress string) (server, bool) {
 	return slices.MinFunc(due, func(a, b server) int { return a.failureTime.Compare(b.failureTime) }), true
 }
 
+// awaitsReturnTime reports whether a configured server has announced its stop, and is not due yet.
+func (s *serverSet) awaitsReturnTime() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.servers[:s.configuredCount], func(known server) bool { return time.Now().Before(known.returnTime) })
+}
+
 // recordAdoption records that appends use address.
 func (s *serverSet) recordAdoption(address string, isDraining bool) (isConfigured bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	known := s.findLocked(address)
 	if known != nil && !isDraining {
-		known.drainEndTime = time.Time{}
+		known.returnTime = time.Time{}
 	}
 	return known != nil && known.isConfigured
 }

@@ -10,6 +10,25 @@ import (
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
+// Attestation is an operator's statement that lets a waiting voter proceed.
+type Attestation = service.Attestation
+
+// AttestNotRestored states that the voter's disk was not restored from an image.
+const AttestNotRestored = service.AttestNotRestored
+
+// ClusterCommand is an order of `quorlog cluster` to one voter, such as ClusterCommand{Action: "create"}.
+type ClusterCommand = struct {
+	Action service.ClusterAction `json:"action"`
+	// SharesArchive permits an archive that already holds another cluster.
+	SharesArchive bool `json:"shares_archive,omitempty"`
+	// AcceptsLoss permits a restored log that supersedes a cluster with events that the restore did not know of.
+	AcceptsLoss bool `json:"accepts_loss,omitempty"`
+	// Fork is set for the actions "check_fork" and "fork".
+	Fork *service.Fork `json:"fork,omitempty"`
+	// SupersededBy is the cluster ID that the action "resume" overrides.
+	SupersededBy string `json:"superseded_by,omitempty"`
+}
+
 // GetStatus returns the status of the member at address, or of any reachable server if address
 // is empty. It needs no quorum and does not retry.
 func (c *Client) GetStatus(ctx context.Context, address string) (Status, error) {

@@ -244,7 +244,7 @@ func TestGatewayWithASlowPathToTheLeader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			log := servicetest.NewLog()
+			log, skipIfPaused := servicetest.NewLog(), servicetest.WatchPauses(t)
 			other := startServer(t, newDistantBackend(log, test.otherLeaderDelay, ""))
 			cluster := connectThrough(t, startServer(t, advertiseServer(newDistantBackend(log, leaderDelay, test.slowEvidence), other)).address)
 			expected := []string{"first", "a", "b", "c", "d", "e"}
@@ -254,6 +254,7 @@ func TestGatewayWithASlowPathToTheLeader(t *testing.T) {
 			}
 			expectRequestIDs(t, log, expected...)
 			if statistics := cluster.GetStatistics(); statistics.MoveCount != test.expectedMoveCount || test.slowEvidence != "" && statistics.DialCount < 2 {
+				skipIfPaused()
 				t.Errorf("the statistics are %+v, expected %d moves, and a comparison after a report", statistics, test.expectedMoveCount)
 			}
 		})

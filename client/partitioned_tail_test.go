@@ -20,17 +20,16 @@ type partitionedReader struct {
 	startTime      atomic.Pointer[time.Time]
 }
 
-func (r *partitionedReader) Tail(ctx context.Context, from client.Offset, deliver func(service.Page) error) error {
+func (r *partitionedReader) OpenTail(ctx context.Context, from client.Offset) service.Tail {
 	now := time.Now()
 	if r.startTime.CompareAndSwap(nil, &now); time.Since(*r.startTime.Load()) > r.outageDuration {
-		return r.Reader.Tail(ctx, from, deliver)
+		return r.Reader.OpenTail(ctx, from)
 	}
+	var pages []service.Page
 	if r.sendsIdlePage {
-		if err := deliver(service.Page{From: from, NextOffset: from}); err != nil {
-			return err
-		}
+		pages = append(pages, service.Page{From: from, NextOffset: from})
 	}
-	return problem.Errorf(problem.Lagging, "this member has no leader")
+	return servicetest.NewFailingTail(problem.Errorf(problem.Lagging, "this member has no leader"), pages...)
 }
 
 func TestTailOutlastsItsTimeoutWhileAMemberHasNoLeader(t *testing.T) {
@@ -53,8 +52,8 @@ func TestTailOutlastsItsTimeoutWhileAMemberHasNoLeader(t *testing.T) {
 // archiveFailureReader ends each tail with a failure of the archive.
 type archiveFailureReader struct{ service.Reader }
 
-func (archiveFailureReader) Tail(context.Context, client.Offset, func(service.Page) error) error {
-	return problem.NewArchiveFailure("the archive is down")
+func (archiveFailureReader) OpenTail(context.Context, client.Offset) service.Tail {
+	return servicetest.NewFailingTail(problem.NewArchiveFailure("the archive is down"))
 }
 
 func TestMemberWithoutALeaderDoesNotHideAnArchiveFailure(t *testing.T) {

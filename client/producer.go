@@ -76,7 +76,7 @@ func (p *Producer) Append(ctx context.Context, requestID string, callback func(R
 
 // AppendIf is [Producer.Append] with the conditions of [Client.AppendIf].
 func (p *Producer) AppendIf(ctx context.Context, requestID string, conditions Conditions, callback func(Receipt, error), events ...Event) error {
-	request, err := event.NewAppend(requestID, "", events...)
+	request, err := event.NewAppend(requestID, "", convertEvents(events)...)
 	if err == nil {
 		request.Conditions, err = p.client.encodeConditions(ctx, &conditions)
 	}

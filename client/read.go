@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -37,6 +38,10 @@ type Page struct {
 // [Client.WaitForOffset] waits for a later time.
 func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	request.Limit = cmp.Or(request.Limit, DefaultReadLimit)
+	return c.readRecords(ctx, request.convert())
+}
+
+func (c *Client) readRecords(ctx context.Context, request service.ReadRequest) (Page, error) {
 	request, err := request.Normalize()
 	if err == nil {
 		err = c.checkSince(ctx, request)
@@ -57,12 +62,12 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 }
 
 // checkSince accepts a Since that the log has reached, because this host's clock may be behind.
-func (c *Client) checkSince(ctx context.Context, request ReadRequest) error {
+func (c *Client) checkSince(ctx context.Context, request service.ReadRequest) error {
 	refusal := request.CheckSince(time.Now())
 	if refusal == nil {
 		return nil
 	}
-	page, err := c.readPage(ctx, ReadRequest{Since: request.Since, Limit: 1, Consistency: ConsistencyFollower})
+	page, err := c.readPage(ctx, service.ReadRequest{Since: request.Since, Limit: 1, Consistency: ConsistencyFollower})
 	if err != nil || page.From < page.NextOffset {
 		return err
 	}
@@ -72,7 +77,7 @@ func (c *Client) checkSince(ctx context.Context, request ReadRequest) error {
 // FindOffset returns the offset of the first event whose timestamp is not before since. If there is
 // none yet, it returns the end of the log, and isFound is false. It is a leader read.
 func (c *Client) FindOffset(ctx context.Context, since time.Time) (offset Offset, isFound bool, err error) {
-	request, err := ReadRequest{Since: since, Limit: 1, Consistency: ConsistencyLeader}.Normalize()
+	request, err := service.ReadRequest{Since: since, Limit: 1, Consistency: ConsistencyLeader}.Normalize()
 	if err != nil {
 		return 0, false, err
 	}
@@ -84,11 +89,11 @@ func (c *Client) FindOffset(ctx context.Context, since time.Time) (offset Offset
 // [Client.Tail]. It waits until that event has committed, also if since is in the future,
 // and while servers state that they have no leader.
 func (c *Client) WaitForOffset(ctx context.Context, since time.Time) (Offset, error) {
-	return c.waitForStart(ctx, ReadRequest{Since: since})
+	return c.waitForStart(ctx, service.ReadRequest{Since: since})
 }
 
 // waitForStart is WaitForOffset that also returns once the log has passed request.Until.
-func (c *Client) waitForStart(ctx context.Context, request ReadRequest) (Offset, error) {
+func (c *Client) waitForStart(ctx context.Context, request service.ReadRequest) (Offset, error) {
 	// A zero Since selects offset 0, which is also the first event that is not before it.
 	request.Limit, request.Wait, request.Consistency = 1, service.DefaultTimeout, ConsistencyFollower
 	request, err := request.Normalize()
@@ -122,12 +127,12 @@ func (c *Client) waitForStart(ctx context.Context, request ReadRequest) (Offset,
 }
 
 // readPage requires a normalized request.
-func (c *Client) readPage(ctx context.Context, request ReadRequest) (service.Page, error) {
+func (c *Client) readPage(ctx context.Context, request service.ReadRequest) (service.Page, error) {
 	return c.readPageWithObserver(ctx, request, func(error) {})
 }
 
 // readPageWithObserver is readPage that passes the result of each attempt to observeAttempt.
-func (c *Client) readPageWithObserver(ctx context.Context, request ReadRequest, observeAttempt func(error)) (service.Page, error) {
+func (c *Client) readPageWithObserver(ctx context.Context, request service.ReadRequest, observeAttempt func(error)) (service.Page, error) {
 	waitEnd := time.Now().Add(request.Wait)
 	transferCtx := ctx
 	ctx, cancel := c.applyTimeout(ctx, request.Wait)
@@ -198,7 +203,8 @@ func decodePage(received service.Page) (page Page, err error) {
 		if err != nil {
 			return Page{}, err
 		}
-		records = append(records, record)
+		records = slices.Grow(records, 1)[:len(records)+1]
+		records[len(records)-1].assign(&record)
 	}
 	return Page{
 		Records: records, NextOffset: received.NextOffset, EndOffset: received.EndOffset, IsLeaderRead: received.IsLeaderRead, IsUntilReached: received.IsUntilReached,

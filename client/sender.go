@@ -232,7 +232,7 @@ func (s *sender) queueCopyLocked(pending *pendingAppend, number int, now time.Ti
 	pending.sendTime, pending.byteCount = now, request.Append.Size()
 	err := current.queueCall(&request, func(reply clientproto.Reply, err error) {
 		s.client.sessions.reportAppendResult(current, sentAt, err)
-		receipt := reply.Receipt
+		receipt := Receipt(reply.Receipt)
 		s.inbox.results.push(func(now time.Time) {
 			s.observeResultLocked(pending, err, now)
 			s.recordResultLocked(pending, number, receipt, err, true, now)

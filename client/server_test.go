@@ -66,6 +66,10 @@ func startClusterServer(t testing.TB, clusterID event.ClusterID, backend service
 func startServerWithVersions(t testing.TB, clusterID event.ClusterID, versions wire.VersionRange, backend service.Backend) testServer {
 	identity := &transport.Identity{Versions: versions}
 	expectError(t, identity.AdoptClusterID(clusterID), nil)
+	return startServerWithIdentity(t, identity, backend)
+}
+
+func startServerWithIdentity(t testing.TB, identity *transport.Identity, backend service.Backend) testServer {
 	ctx, cancel := context.WithCancel(t.Context())
 	listener := openListener(t)
 	holdPort(ctx, t, listener)

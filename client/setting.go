@@ -9,8 +9,14 @@ import (
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
-// Setting is the Name, Value, Default and Description of a setting of the cluster.
-type Setting = service.Setting
+// Setting is a value that all voters share.
+type Setting = struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+	// Default is the Value of a new cluster.
+	Default     string `json:"default"`
+	Description string `json:"description"`
+}
 
 // ListSettings returns every setting, sorted by name.
 func (c *Client) ListSettings(ctx context.Context) (settings []Setting, err error) {

@@ -7,7 +7,9 @@ import (
 	"iter"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -86,7 +88,7 @@ type tail struct {
 	client  *Client
 	deliver func(tailPage) error
 	// request.From is the offset after the last delivered page.
-	request          ReadRequest
+	request          service.ReadRequest
 	requiresProgress bool
 	// deadline is when retries stop. It counts from the end of the last attempt that got a page or reached a member without a leader.
 	deadline time.Time
@@ -97,7 +99,7 @@ type tail struct {
 
 // runTail returns nil if deliver returns errIterationStopped, and at the end time.
 func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func(tailPage) error) error {
-	request, err := ReadRequest{From: selected.From, Since: selected.Since, Until: selected.Until, Filter: selected.Filter, Limit: 1}.Normalize()
+	request, err := service.ReadRequest{From: selected.From, Since: selected.Since, Until: selected.Until, Filter: event.Filter(selected.Filter), Limit: 1}.Normalize()
 	// The later offsets, and the result of a search by time, come from this cluster.
 	storedOffset := request.From
 	if err == nil && !request.Since.IsZero() {

@@ -33,7 +33,14 @@ func (p tailPage) decodeRecords() (Page, error) {
 
 func (p tailPage) iterateRecords() iter.Seq2[Record, error] {
 	if p.awaitDecoded == nil {
-		return p.Records()
+		return func(yield func(Record, error) bool) {
+			var record Record
+			for source, err := range p.Records() {
+				if record.assign(&source); !yield(record, err) {
+					return
+				}
+			}
+		}
 	}
 	return func(yield func(Record, error) bool) {
 		decoded, err := p.awaitDecoded()

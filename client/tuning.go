@@ -54,6 +54,9 @@ const (
 // append sessions are therefore kept for moveDelays.
 var moveDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 4 * time.Second}
 
+// busyDelays follow the handshakes that servers refuse for lack of time.
+var busyDelays = backoff.Policy{Min: 500 * time.Millisecond, Max: 4 * time.Second}
+
 // gatewayReturnDelays separate the attempts to move appends from a discovered voter to a gateway.
 var gatewayReturnDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: failurePenalty}
 
@@ -66,9 +69,11 @@ var drainRetryDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: time.Sec
 const (
 	maxDrainCandidates = 4
 	// Clients spread their moves over the first 1/moveSpreadDivisor of a drain, so that their handshakes delay no append.
-	moveSpreadDivisor = 4
+	moveSpreadDivisor = 2
+	// They return at a random time within the drain's length after its end, at most maxReturnSpread, because starting servers need the CPUs first.
+	maxReturnSpread = 8 * time.Second
 	// No call waits for such a move, and a hedge only adds a handshake to busy servers. So the first
-	// hedge follows after 1/drainHedgeDivisor of the drain, at most maxDrainHedgeDelay, and the second also precedes the stop.
+	// hedge follows after 1/drainHedgeDivisor of the drain, at most maxDrainHedgeDelay.
 	drainHedgeDivisor  = 5
 	maxDrainHedgeDelay = time.Second
 )

@@ -90,7 +90,7 @@ func compareLogPosition(ctx context.Context, current *session, logPosition event
 	if logPosition.EndOffset == 0 {
 		return nil
 	}
-	request := ReadRequest{From: logPosition.EndOffset - 1, Limit: 1, Consistency: ConsistencyFollower, MinEndOffset: logPosition.EndOffset}
+	request := service.ReadRequest{From: logPosition.EndOffset - 1, Limit: 1, Consistency: ConsistencyFollower, MinEndOffset: logPosition.EndOffset}
 	reply, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindRead, Read: request, Timeout: timeout})
 	if err != nil {
 		return err

@@ -5,9 +5,6 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 This page lists the decisions. [Measurements](measurements/README.md) and [bugs and audits](bugs/README.md) have their own lists.
 
-The history keeps two lines of work that are not in the tree, because no audit or full CI has run on them. Both start at `477175aa`, and change formats of the unreleased version 4.
-`608844bd` ends an audit trail, OffsetDelete and a design for dense Kafka offsets. `026abcfd` ends the client's public types, nested test modules, tails that pull their pages, and splits of large types.
-
 ## Replication and recovery
 
 - [raft-core](decisions/raft-core.md): Raft with incarnations, so that a voter can recover from a lost disk
@@ -45,6 +42,8 @@ The history keeps two lines of work that are not in the tree, because no audit o
 - [overload-collapse](decisions/overload-collapse.md): Retries with short timeouts sustained an overload
 - [blocks](decisions/blocks.md): Blocks between members and the leader
 - [stated-flow-control](decisions/stated-flow-control.md): The leader states the credit, and members measure only their link
+- [read-gate](decisions/read-gate.md): A backlog waits in the sockets, oldest first
+- [gateway-memory](decisions/gateway-memory.md): A small gateway's memory in an overload
 - [leader-clients](decisions/leader-clients.md): One queue for a leader's own clients
 - [quotas](decisions/quotas.md): A token's rate across all gateways
 - [leader-cpu](decisions/leader-cpu.md): The leader's time for an append
@@ -85,6 +84,7 @@ The history keeps two lines of work that are not in the tree, because no audit o
 - [source-proofs](decisions/source-proofs.md): How members and clients tell their cluster from a copy of it
 - [reader-convergence](decisions/reader-convergence.md): How a lagging reader reaches the tail at peak load
 - [read-filters](decisions/read-filters.md): Filtered pages and `tail --cursor`
+- [pulled-tails](decisions/pulled-tails.md): Each layer of a tail returns one page for each call
 - [key-index](decisions/key-index.md): An index of keys that followers share, also through the archive
 - [cursor-delivery](decisions/cursor-delivery.md): When `tail --cursor` may count an event as delivered
 - [cursor-quotas](decisions/cursor-quotas.md): Abandoned cursors and random group IDs
@@ -124,10 +124,14 @@ The history keeps two lines of work that are not in the tree, because no audit o
 - [kafka-large-requests](decisions/kafka-large-requests.md): Large Kafka requests are scanned, and charged for their entries
 - [kafka-replicated-groups](decisions/kafka-replicated-groups.md): Kafka groups and commit metadata in the replicated state
 - [partition-counts](decisions/partition-counts.md): The voters count each partition's events
+- [dense-kafka-offsets](decisions/dense-kafka-offsets.md): Numbers in the batch, a search tree in the log, their costs, and kafka-go's suite
+- [topic-changes](decisions/topic-changes.md): Deleting topics and adding partitions, with a tombstone and a lease
 - [requiring-wire-version-3](decisions/requiring-wire-version-3.md): Members and clients need wire version 3
 - [kafka-python-iterator](decisions/kafka-python-iterator.md): kafka-python's iterator
 - [append-front-ends](decisions/append-front-ends.md): The cost of an append in the native and HTTP servers
 - [client-sender](decisions/client-sender.md): One sender in the Go client
+- [client-public-types](decisions/client-public-types.md): The Go client declares its own types, and converts them without a copy
+- [fields-instead-of-text](decisions/fields-instead-of-text.md): Programs decide from fields, and not from messages
 - [kafka-producer-state-machine](decisions/kafka-producer-state-machine.md): A Kafka producer's batches are decided in one state machine
 
 ## Security
@@ -136,6 +140,7 @@ The history keeps two lines of work that are not in the tree, because no audit o
 - [name-resolution](decisions/name-resolution.md): Host names that keep working without DNS
 - [tls-storm](decisions/tls-storm.md): The reconnect storm with TLS, and 600 saturated gateways
 - [gossip-authentication](decisions/gossip-authentication.md): Forged and replayed gossip
+- [audit-trail](decisions/audit-trail.md): Who changed what, and why a flood is refused
 - [token-limits](decisions/token-limits.md): Limits on topics, request IDs and cursors; owners of cursors
 - [token-leases](decisions/token-leases.md): Revocation on members that are cut off, paused or restored
 - [tokens](decisions/tokens.md): Clients' tokens and their revocation
@@ -167,5 +172,7 @@ The history keeps two lines of work that are not in the tree, because no audit o
 - [operator-mistakes](decisions/operator-mistakes.md): Wrong directories, duplicate names and clock steps as faults; what Go clients wait
 - [producer-waits](decisions/producer-waits.md): A load of default Go clients, and delay without netem
 - [package-tree](decisions/package-tree.md): Directories for the subsystems
+- [nested-modules](decisions/nested-modules.md): Test-only dependencies are in nested modules
+- [large-types](decisions/large-types.md): The largest types, and which of them were split
 - [ci-queue](decisions/ci-queue.md): CI as one queue of jobs
 - [checks-on-a-slow-machine](decisions/checks-on-a-slow-machine.md): Cases and scenarios on a slow machine

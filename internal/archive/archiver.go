@@ -81,15 +81,15 @@ type Archiver struct {
 	listedCatalog atomic.Pointer[Catalog]
 	isRegistered  atomic.Bool
 	manifest      atomic.Pointer[confirmedManifest]
-	succession    succession
+	successors    *SuccessorTracker
+	repairer      *repairer
 	// isSuccessionAnnounced means that this process has told the parent that it is superseded.
-	isSuccessionAnnounced, isListingSuccessors atomic.Bool
+	isSuccessionAnnounced atomic.Bool
 
 	uploadFailure, checkFailure, readFailure, scrubFailure, manifestFailure, deletionFailure failureTracker
 	lastConfirmation                                                                         atomic.Pointer[confirmation]
 	historyConflict                                                                          atomic.Pointer[historyConflict]
-	// Repairs have their own throttle, so that one that keeps failing delays no new object.
-	uploadThrottle, repairThrottle uploadThrottle
+	uploadThrottle                                                                           uploadThrottle
 	// damagedRead, unless nil, is the latest read that found damage.
 	damagedRead atomic.Pointer[feedplan.Query]
 	// oldestPending is the log position of the first batch with events that were not archived at the last measurement, or zero.
@@ -107,6 +107,8 @@ func NewArchiver(config Config) *Archiver {
 		clientReader: NewReader(config.Store, readTimeout), derivedReader: newRangeReader(config.Store, readTimeout),
 	}
 	a.readAhead = newReadAhead(a.clientReader, cmp.Or(config.ReadAheadBytes, defaultReadAheadBytes))
+	a.successors = &SuccessorTracker{store: config.Store, voter: config.Voter, logger: config.Logger}
+	a.repairer = &repairer{voter: config.Voter, reader: a.reader, newWriter: a.newWriter, logger: config.Logger}
 	a.oldestPending.Store(&event.LogPosition{})
 	return a
 }
@@ -119,8 +121,8 @@ func (a *Archiver) Run(ctx context.Context) error {
 	defer cancel()
 	group.Go(func() { a.runUploads(ctx) })
 	group.Go(func() { a.runManifestUpdates(ctx) })
-	group.Go(func() { a.runSuccessorSearch(ctx) })
-	group.Go(func() { a.runSuccessorRecording(ctx) })
+	group.Go(func() { a.successors.runSearch(ctx, a.config.getManifestInterval()) })
+	group.Go(func() { a.successors.runRecording(ctx) })
 	group.Go(func() { a.runDeletions(ctx) })
 	group.Go(func() { newScrubber(a).run(ctx) })
 	group.Go(func() {
@@ -130,6 +132,9 @@ func (a *Archiver) Run(ctx context.Context) error {
 	})
 	return a.runSegmentRemoval(ctx)
 }
+
+// GetSuccessors returns the tracker that Run keeps current.
+func (a *Archiver) GetSuccessors() *SuccessorTracker { return a.successors }
 
 // ReadArchive returns a non-empty prefix of what query selects.
 func (a *Archiver) ReadArchive(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
@@ -166,21 +171,4 @@ func (a *Archiver) getRecord() Record {
 
 func (a *Archiver) newWriter(clusterID event.ClusterID) Writer {
 	return Writer{Reader: a.reader, ClusterID: clusterID, VoterNames: a.config.VoterNames, pacing: pacing{a.config.Scheduler, background.ClassArchiveUpload}}
-}
-
-// readLog extends batches, which follow index after, through index through or to about maxBytes.
-func (a *Archiver) readLog(ctx context.Context, batches []event.Batch, after, through event.Index, maxBytes int) ([]event.Batch, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	isComplete := func(byteCount int) bool { return after+event.Index(len(batches)) >= through || byteCount >= maxBytes }
-	for byteCount := feedplan.CountBytes(batches); !isComplete(byteCount); {
-		read, err := a.voter.ReadBatches(ctx, after+event.Index(len(batches))+1, min(logReadBytes, maxBytes))
-		if err != nil {
-			return nil, err
-		}
-		for ; len(read) > 0 && !isComplete(byteCount); read = read[1:] {
-			batches, byteCount = append(batches, read[0]), byteCount+len(read[0])
-		}
-	}
-	return batches, nil
 }

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"path"
@@ -13,7 +12,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
@@ -38,54 +36,6 @@ const (
 	maxCheckpointBytes  = 1 << 20
 	maxStateObjectBytes = 1 << 30
 )
-
-// CheckpointReference names a checkpoint, and the last batch that its replicated state covers. The zero value is none.
-type CheckpointReference struct {
-	Key       string       `json:"key"`
-	EndIndex  event.Index  `json:"end_index"`
-	EndOffset event.Offset `json:"end_offset"`
-}
-
-// BuildWrite returns the write of CheckpointKey, which deletes it for the zero value:
-//
-//	version u8 | key bytes | end index uvarint | end offset uvarint
-func (r CheckpointReference) BuildWrite() event.StateWrite {
-	if r.Key == "" {
-		return event.StateWrite{Key: CheckpointKey}
-	}
-	encoder := wire.Encoder{Buffer: []byte{checkpointVersion}}
-	encoder.PutString(r.Key)
-	encoder.PutUvarint(uint64(r.EndIndex))
-	encoder.PutUvarint(uint64(r.EndOffset))
-	return event.StateWrite{Key: CheckpointKey, Value: encoder.Buffer}
-}
-
-// checkpointRecord is the entry of CheckpointKey.
-type checkpointRecord struct {
-	CheckpointReference
-	version event.Index
-}
-
-// decodeCheckpointRecord takes the state's entries under CheckpointKey. An unreadable one names no checkpoint.
-func decodeCheckpointRecord(entries []service.StateEntry) checkpointRecord {
-	if len(entries) == 0 {
-		return checkpointRecord{}
-	}
-	decoder := wire.NewDecoder(entries[0].Value)
-	decoder.ReadVersion("checkpoint record", checkpointVersion)
-	decoded := CheckpointReference{Key: decoder.ReadString(), EndIndex: event.Index(decoder.ReadUvarint()), EndOffset: event.Offset(decoder.ReadUvarint())}
-	if decoder.Finish() != nil {
-		decoded = CheckpointReference{}
-	}
-	return checkpointRecord{CheckpointReference: decoded, version: entries[0].Version}
-}
-
-func (a *Archiver) getCheckpointRecord() checkpointRecord {
-	return decodeCheckpointRecord(a.voter.ListState(CheckpointKey))
-}
-
-// GetCheckpointIndex returns the last batch that the replicated state of the newest checkpoint covers, or 0.
-func (a *Archiver) GetCheckpointIndex() event.Index { return a.getCheckpointRecord().EndIndex }
 
 // Checkpoint is the contents of a checkpoint's first object.
 type Checkpoint struct {
@@ -219,56 +169,6 @@ func parseIndexKey(key string) (parsed indexKey, isValid bool) {
 	_, err := fmt.Sscanf(parts[2], "%d-%d-", &parsed.version, &seconds)
 	parsed.directory, parsed.writeTime, parsed.isCheckpoint = path.Dir(key), time.Unix(seconds, 0), parts[3] == checkpointName
 	return parsed, err == nil
-}
-
-// checkpointWriter writes the objects of the checkpoint that is to replace the record with version.
-type checkpointWriter struct {
-	store     indexStore
-	clusterID event.ClusterID
-	version   event.Index
-}
-
-func (w checkpointWriter) newDirectory() string {
-	return fmt.Sprintf("%s/%015d-%d-%s", getIndexDirectory(w.clusterID), w.version, time.Now().Unix(), strings.ToLower(rand.Text()))
-}
-
-func (w checkpointWriter) getIndexWriter() dedup.ArchiveWriter {
-	return dedup.ArchiveWriter{Store: w.store, NewDirectory: w.newDirectory}
-}
-
-// writeCheckpoint stores next, whose index is stored already. Unless machine is nil, it replaces the state of next.
-func (w checkpointWriter) writeCheckpoint(ctx context.Context, next Checkpoint, machine *logstate.Machine) (_ Checkpoint, err error) {
-	directory := w.newDirectory()
-	if next.key = path.Join(directory, checkpointName); machine != nil {
-		if err := machine.GetVersions().MoveTo(ctx, versionStore{store: w.store, directory: directory}); err != nil {
-			return Checkpoint{}, err
-		}
-		next.versionDirectories = nil
-		for _, run := range machine.GetVersions().ListRuns() {
-			next.versionDirectories = append(next.versionDirectories, run.Location)
-		}
-		snapshot := machine.Encode()
-		next.End, next.trimmed = machine.LogPosition(), machine.GetTrim().Last
-		next.state = stateObject{key: path.Join(directory, "state"), size: int64(len(snapshot)), hash: xxh3.Hash(snapshot)}
-		err = w.store.WriteObject(ctx, next.state.key, snapshot)
-	}
-	if err == nil {
-		err = w.store.WriteObject(ctx, next.key, vfs.EncodeChecksummed(next.encode()))
-	}
-	return next, err
-}
-
-// AddCheckpoint stores a checkpoint of machine, and of the index that buildIndex writes for the same batches.
-// It is for generated archives, because it records nothing in a replicated state.
-func (w Writer) AddCheckpoint(
-	ctx context.Context, machine *logstate.Machine, buildIndex func(dedup.ArchiveWriter) (dedup.ArchivedIndex, error),
-) (Checkpoint, error) {
-	writer := checkpointWriter{store: indexStore{reader: w.rangeReader}, clusterID: w.ClusterID}
-	index, err := buildIndex(writer.getIndexWriter())
-	if err != nil {
-		return Checkpoint{}, err
-	}
-	return writer.writeCheckpoint(ctx, Checkpoint{Index: index}, machine)
 }
 
 func findEarlier(a, b event.LogPosition) event.LogPosition {

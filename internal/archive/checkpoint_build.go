@@ -193,7 +193,7 @@ func (c *Checkpointer) extendIndex(
 func (c *Checkpointer) readArchivedBatches(ctx context.Context, catalog Catalog, position event.LogPosition) (batches []event.Batch, err error) {
 	a := c.archiver
 	if position.Index >= max(a.voter.GetBase().Index, c.getTrim().Last.Index) {
-		batches, err = a.readLog(ctx, nil, position.Index, catalog.GetLast().End.Index, logReadBytes)
+		batches, err = readLog(ctx, a.voter, nil, position.Index, catalog.GetLast().End.Index, logReadBytes)
 	} else {
 		batches, err = c.reader.ReadBatches(ctx, catalog, feedplan.NewQuery(feedplan.AtIndex(position.Index+1), checkpointReadBytes))
 	}

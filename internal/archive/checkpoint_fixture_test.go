@@ -152,6 +152,8 @@ func (f *checkpointFixture) waitUntil(description string, isMet func() bool) {
 
 // appendEvents adds eventCount events, in batches of five. It returns the last batch.
 func (f *checkpointFixture) appendEvents(eventCount int) event.LogPosition {
+	// A checkpoint that began among these batches would split their run, and leave too few events for the next one.
+	synctest.Wait()
 	for range eventCount / 5 {
 		f.voter.commitBatch(func(previous event.LogPosition) event.Batch {
 			return segmenttest.BuildBatch(previous, 1, previous.Index, make([][]byte, 5)...)

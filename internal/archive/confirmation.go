@@ -19,7 +19,7 @@ type confirmation struct {
 // an error it is below limit, which is committed. Every removal that retention does not make needs
 // it: that another voter has removed a batch proves only that the archive had it then.
 func (a *Archiver) ConfirmPrefix(ctx context.Context, limit event.Index) (event.Index, error) {
-	confirmedIndex, err := a.ConfirmRange(ctx, max(a.voter.GetBase().Index, a.voter.FindMissingPrefix()), limit, a.readLogRange)
+	confirmedIndex, err := a.ConfirmRange(ctx, max(a.voter.GetBase().Index, a.voter.FindMissingPrefix()), limit, newLogReader(a.voter))
 	if err != nil {
 		err = fmt.Errorf("this voter needs to remove its oldest events, and cannot confirm that they are archived: %w", err)
 	}
@@ -70,5 +70,5 @@ func (a *Archiver) confirmObject(ctx context.Context, catalog Catalog, after eve
 		return 0, err
 	}
 	verify := func(ctx context.Context, object Reference) error { return a.verifyObject(ctx, object, after) }
-	return found.last.End.Index, a.checkOrRepairObject(ctx, found, verify, after, read)
+	return found.last.End.Index, a.repairer.checkOrRepairObject(ctx, found, verify, after, read)
 }

@@ -21,7 +21,7 @@ func (a *Archiver) UploadRemainder(ctx context.Context, commit event.LogPosition
 	writer.pacing = pacing{}
 	for failureCount := 0; catalog.GetLast().End.Index < commit.Index; {
 		last := catalog.GetLast().End
-		batches, err := a.readLog(ctx, nil, last.Index, commit.Index, a.config.getObjectBytes())
+		batches, err := readLog(ctx, a.voter, nil, last.Index, commit.Index, a.config.getObjectBytes())
 		if err == nil && batches[len(batches)-1].Index() == commit.Index && !slices.ContainsFunc(batches, hasUserData) {
 			break
 		}

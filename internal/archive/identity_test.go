@@ -19,7 +19,7 @@ func TestVoterWritesNothingUntilItIsAccepted(t *testing.T) {
 		func() error { return archiver.WriteDerivedObject(t.Context(), "key-index/a/0", []byte("pages")) },
 		func() error {
 			store.objects.Delete(objects[2].GetKey())
-			return archiver.repairNewestObjects(t.Context(), voter.record)
+			return archiver.repairer.repairNewestObjects(t.Context(), voter.record)
 		},
 	}
 	store.afterPut = func(key string) { t.Errorf("%s was written", key) }

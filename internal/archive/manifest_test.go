@@ -28,7 +28,8 @@ func startLeader(t *testing.T, store *memoryStore, voter *memoryVoter, clusterID
 	archiver := newTestArchiver(store, voter, "a", "a")
 	segmenttest.RequireNoError(t, archiver.registerVoter(t.Context()))
 	ctx, cancel := context.WithCancel(t.Context())
-	for _, run := range []func(context.Context){archiver.runManifestUpdates, archiver.runSuccessorSearch, archiver.runSuccessorRecording} {
+	runSearch := func(ctx context.Context) { archiver.successors.runSearch(ctx, archiver.config.getManifestInterval()) }
+	for _, run := range []func(context.Context){archiver.runManifestUpdates, runSearch, archiver.successors.runRecording} {
 		go run(ctx)
 	}
 	time.Sleep(time.Second)
@@ -170,14 +171,14 @@ func TestSupersededParentRefusesAppendsUntilItIsResumed(t *testing.T) {
 		inherited := Lineage{ClusterID: event.ClusterID{4}, ParentID: testClusterID, Purpose: PurposeSupersede}
 		startLeader(t, store, newRestoredVoter(inherited), event.ClusterID{5})
 		time.Sleep(maxManifestInterval)
-		segmenttest.RequireNoError(t, parent.GetAppendRefusal())
+		segmenttest.RequireNoError(t, parent.successors.GetAppendRefusal())
 
 		startLeader(t, store, newRestoredVoter(Lineage{ParentID: testClusterID, ForkOffset: 7, Purpose: PurposeSupersede}), successorID)
 		time.Sleep(maxManifestInterval)
 		if manifest, err := readTestManifest(t, store, successorID); err != nil || manifest.ParentID != testClusterID.String() || manifest.ForkOffset != 7 {
 			t.Errorf("the successor's manifest is %+v, with the error %v", manifest, err)
 		}
-		requireErrorText(t, parent.GetAppendRefusal(), "--superseded-by "+successorID.String())
+		requireErrorText(t, parent.successors.GetAppendRefusal(), "--superseded-by "+successorID.String())
 
 		// The replicated state keeps the refusal without the archive.
 		if count := parentVoter.checkpointCount.Load(); count != 1 {
@@ -185,19 +186,19 @@ func TestSupersededParentRefusesAppendsUntilItIsResumed(t *testing.T) {
 		}
 		stopParent()
 		restarted := newTestArchiver(&memoryStore{}, parentVoter, "a", "a")
-		if restarted.FindSuccessors(t.Context(), testClusterID); !errors.Is(restarted.GetAppendRefusal(), problem.Superseded) {
-			t.Errorf("after a restart, GetAppendRefusal returned %v", restarted.GetAppendRefusal())
+		if restarted.successors.FindSuccessors(t.Context(), testClusterID); !errors.Is(restarted.successors.GetAppendRefusal(), problem.Superseded) {
+			t.Errorf("after a restart, GetAppendRefusal returned %v", restarted.successors.GetAppendRefusal())
 		}
-		requireErrorText(t, parent.OverrideSuccessor(t.Context(), event.ClusterID{3}), "is superseded by "+successorID.String())
-		segmenttest.RequireNoError(t, parent.OverrideSuccessor(t.Context(), successorID))
-		parent.FindSuccessors(t.Context(), testClusterID)
-		segmenttest.RequireNoError(t, parent.GetAppendRefusal())
+		requireErrorText(t, parent.successors.OverrideSuccessor(t.Context(), event.ClusterID{3}), "is superseded by "+successorID.String())
+		segmenttest.RequireNoError(t, parent.successors.OverrideSuccessor(t.Context(), successorID))
+		parent.successors.FindSuccessors(t.Context(), testClusterID)
+		segmenttest.RequireNoError(t, parent.successors.GetAppendRefusal())
 
 		// The override covers no later successor.
 		later := Lineage{ParentID: testClusterID, Purpose: PurposeSupersede, EarlierSuccessorIDs: []event.ClusterID{successorID}}
 		startLeader(t, store, newRestoredVoter(later), event.ClusterID{6})
-		parent.FindSuccessors(t.Context(), testClusterID)
-		requireErrorText(t, parent.GetAppendRefusal(), event.ClusterID{6}.String())
+		parent.successors.FindSuccessors(t.Context(), testClusterID)
+		requireErrorText(t, parent.successors.GetAppendRefusal(), event.ClusterID{6}.String())
 	})
 }
 
@@ -212,9 +213,9 @@ func TestOnlyTheLastSuccessorAcceptsAppends(t *testing.T) {
 		stopFirst()
 		segmenttest.RequireNoError(t, checker.CheckSuccessor(t.Context(), lineage))
 		second, _ := startLeader(t, store, newRestoredVoter(lineage), event.ClusterID{3})
-		first.FindSuccessors(t.Context(), successorID)
-		requireErrorText(t, first.GetAppendRefusal(), event.ClusterID{3}.String())
-		segmenttest.RequireNoError(t, second.GetAppendRefusal())
+		first.successors.FindSuccessors(t.Context(), successorID)
+		requireErrorText(t, first.successors.GetAppendRefusal(), event.ClusterID{3}.String())
+		segmenttest.RequireNoError(t, second.successors.GetAppendRefusal())
 	})
 }
 
@@ -234,16 +235,16 @@ func TestOneOfTwoUnrelatedSuccessorsAcceptsAppends(t *testing.T) {
 			lower, stopLower := startLeader(t, store, newRestoredVoter(lineage), lowerID)
 			time.Sleep(2 * maxManifestInterval)
 			if !isConcurrent {
-				segmenttest.RequireNoError(t, higher.GetAppendRefusal())
-				requireErrorText(t, lower.GetAppendRefusal(), "--superseded-by "+higherID.String())
+				segmenttest.RequireNoError(t, higher.successors.GetAppendRefusal())
+				requireErrorText(t, lower.successors.GetAppendRefusal(), "--superseded-by "+higherID.String())
 				return
 			}
-			segmenttest.RequireNoError(t, lower.GetAppendRefusal())
-			requireErrorText(t, higher.GetAppendRefusal(), "--superseded-by "+lowerID.String())
+			segmenttest.RequireNoError(t, lower.successors.GetAppendRefusal())
+			requireErrorText(t, higher.successors.GetAppendRefusal(), "--superseded-by "+lowerID.String())
 			stopLower()
-			segmenttest.RequireNoError(t, higher.OverrideSuccessor(t.Context(), lowerID))
+			segmenttest.RequireNoError(t, higher.successors.OverrideSuccessor(t.Context(), lowerID))
 			time.Sleep(2 * maxManifestInterval)
-			segmenttest.RequireNoError(t, higher.GetAppendRefusal())
+			segmenttest.RequireNoError(t, higher.successors.GetAppendRefusal())
 		})
 	}
 }
@@ -306,16 +307,16 @@ func TestForkKeepsNothingOfItsParentsManifestOrSuccessors(t *testing.T) {
 	archiver, store, voter, objects := buildRecordedArchive(t, 3)
 	segmenttest.RequireNoError(t, archiver.newWriter(successorID).RecordSuccession(t.Context(), testClusterID))
 	segmenttest.RequireNoError(t, archiver.probeArchive(t.Context(), voter.record))
-	archiver.FindSuccessors(t.Context(), testClusterID)
-	requireErrorText(t, archiver.GetAppendRefusal(), successorID.String())
+	archiver.successors.FindSuccessors(t.Context(), testClusterID)
+	requireErrorText(t, archiver.successors.GetAppendRefusal(), successorID.String())
 
 	// The fork's log ends before the parent's archive.
 	voter.clusterID = &event.ClusterID{3}
 	catalog, err := archiver.reader.LoadCatalog(t.Context(), objects[0])
 	segmenttest.RequireNoError(t, errors.Join(err, archiver.confirmManifest(t.Context(), catalog, time.Hour)))
-	archiver.FindSuccessors(t.Context(), *voter.clusterID)
-	if manifest, err := readTestManifest(t, store, *voter.clusterID); err != nil || manifest.LastObject.Key != objects[0].GetKey() || archiver.GetAppendRefusal() != nil {
-		t.Errorf("ReadManifest returned %+v and %v, and GetAppendRefusal %v", manifest, err, archiver.GetAppendRefusal())
+	archiver.successors.FindSuccessors(t.Context(), *voter.clusterID)
+	if manifest, err := readTestManifest(t, store, *voter.clusterID); err != nil || manifest.LastObject.Key != objects[0].GetKey() || archiver.successors.GetAppendRefusal() != nil {
+		t.Errorf("ReadManifest returned %+v and %v, and GetAppendRefusal %v", manifest, err, archiver.successors.GetAppendRefusal())
 	}
 }
 

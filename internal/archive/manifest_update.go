@@ -46,7 +46,7 @@ func (a *Archiver) confirmManifest(ctx context.Context, catalog Catalog, maxAge 
 	if !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	if proofError := a.checkCatalogIdentity(ctx, catalog); proofError != nil && catalog.GetLast().Number > 0 {
+	if proofError := a.repairer.checkCatalogIdentity(ctx, catalog); proofError != nil && catalog.GetLast().Number > 0 {
 		return fmt.Errorf("%w, and %w", err, proofError)
 	} else if proofError != nil {
 		return proofError
@@ -86,7 +86,7 @@ func (a *Archiver) describeCluster() Manifest {
 	}
 	expired := a.getLedger().Expired.Last
 	manifest.Expired = ManifestPosition{EndIndex: expired.Index, EndOffset: expired.EndOffset}
-	_, manifest.OverriddenSuccessors = a.listRecordedSuccessors()
+	_, manifest.OverriddenSuccessors = a.successors.listRecordedSuccessors()
 	return manifest
 }
 

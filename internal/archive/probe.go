@@ -19,7 +19,7 @@ func (a *Archiver) probeArchive(ctx context.Context, record Record) error {
 	}
 	if record.GetLast().Number > 0 {
 		// A registration would make any store pass for the archive, so it follows the proof.
-		if err := a.repairNewestObjects(ctx, record); err != nil {
+		if err := a.repairer.repairNewestObjects(ctx, record); err != nil {
 			return err
 		}
 		if !a.isRegistered.Load() {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"log/slog"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -13,22 +13,32 @@ import (
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
+// repairer writes damaged objects again from one voter's log.
+type repairer struct {
+	voter     Voter
+	reader    *Reader
+	newWriter func(event.ClusterID) Writer
+	// throttle is not that of uploads, so that a repair that keeps failing delays no new object.
+	throttle uploadThrottle
+	logger   *slog.Logger
+}
+
 // repairNewestObjects repairs the run of damaged objects at the end of record. A store that crashes
 // can lose many of its latest writes. Each object needs the preceding one, so repairing only the
 // newest would fail, and no upload could follow it.
-func (a *Archiver) repairNewestObjects(ctx context.Context, record Record) error {
+func (r *repairer) repairNewestObjects(ctx context.Context, record Record) error {
 	var damaged []span
 	for object := record.GetLast(); object.Number > 0; {
-		damage := a.reader.probeObject(ctx, object)
+		damage := r.reader.probeObject(ctx, object)
 		if damage == nil {
 			break
 		} else if !errors.Is(damage, ErrDamaged) {
 			return damage
 		}
-		found, err := a.rewindRecord(ctx, &record, object)
+		found, err := r.rewindRecord(ctx, &record, object)
 		// With the wrong store, every attempt would otherwise probe all objects of the local window.
 		if err == nil && len(damaged) == catalogFanOut {
-			err = a.checkCatalogIdentity(ctx, record.Catalog)
+			err = r.checkCatalogIdentity(ctx, record.Catalog)
 		}
 		if err != nil {
 			return fmt.Errorf("%w, and it cannot be written again: %w", damage, err)
@@ -36,7 +46,7 @@ func (a *Archiver) repairNewestObjects(ctx context.Context, record Record) error
 		damaged, object = append(damaged, found), found.previous
 	}
 	for _, found := range slices.Backward(damaged) {
-		if err := a.checkOrRepairObject(ctx, found, a.reader.probeObject, a.voter.GetBase().Index, a.readLogRange); err != nil {
+		if err := r.checkOrRepairObject(ctx, found, r.reader.probeObject, r.voter.GetBase().Index, newLogReader(r.voter)); err != nil {
 			return err
 		}
 	}
@@ -45,12 +55,12 @@ func (a *Archiver) repairNewestObjects(ctx context.Context, record Record) error
 
 // rewindRecord replaces record with earlier ones until it lists the predecessor of object, and
 // returns the span between the two. The indexes that list it too are lost with their objects.
-func (a *Archiver) rewindRecord(ctx context.Context, record *Record, object Reference) (found span, err error) {
+func (r *repairer) rewindRecord(ctx context.Context, record *Record, object Reference) (found span, err error) {
 	for {
 		if found, _ = record.findSpan(feedplan.AtIndex(object.End.Index)); found.countObjects() == 1 {
 			return found, nil
 		}
-		if *record, err = a.readPreviousRecord(ctx, *record); err != nil {
+		if *record, err = r.readPreviousRecord(ctx, *record); err != nil {
 			return span{}, err
 		}
 	}
@@ -58,22 +68,22 @@ func (a *Archiver) rewindRecord(ctx context.Context, record *Record, object Refe
 
 // readPreviousRecord follows a linked list in the log: the version of a record is the index of
 // the batch that wrote it, and the condition of that write is the version of its predecessor.
-func (a *Archiver) readPreviousRecord(ctx context.Context, record Record) (Record, error) {
-	_, previousVersion, err := a.readLoggedRecord(ctx, record.version, record.GetLast())
+func (r *repairer) readPreviousRecord(ctx context.Context, record Record) (Record, error) {
+	_, previousVersion, err := r.readLoggedRecord(ctx, record.version, record.GetLast())
 	if err != nil {
 		return Record{}, err
 	}
-	previous, _, err := a.readLoggedRecord(ctx, previousVersion, record.getBefore(len(record.references)-1))
+	previous, _, err := r.readLoggedRecord(ctx, previousVersion, record.getBefore(len(record.references)-1))
 	return previous, err
 }
 
 // readLoggedRecord returns the record that ends with last. Its batch may also hold the refused
 // writes of other uploaders.
-func (a *Archiver) readLoggedRecord(ctx context.Context, version event.Index, last Reference) (_ Record, previousVersion event.Index, _ error) {
-	if version <= a.voter.GetBase().Index {
+func (r *repairer) readLoggedRecord(ctx context.Context, version event.Index, last Reference) (_ Record, previousVersion event.Index, _ error) {
+	if version <= r.voter.GetBase().Index {
 		return Record{}, 0, fmt.Errorf("this voter has removed the events after object %d", last.Number)
 	}
-	batches, err := a.readLog(ctx, nil, version-1, version, 1)
+	batches, err := readLog(ctx, r.voter, nil, version-1, version, 1)
 	if err != nil {
 		return Record{}, 0, err
 	}
@@ -87,59 +97,39 @@ func (a *Archiver) readLoggedRecord(ctx context.Context, version event.Index, la
 	return Record{}, 0, cmp.Or(err, fmt.Errorf("batch %d has no record of object %d", version, last.Number))
 }
 
-// checkCatalogIdentity is checkStoreIdentity for a store that lacks the newest objects of catalog.
-func (a *Archiver) checkCatalogIdentity(ctx context.Context, catalog Catalog) error {
-	for _, object := range catalog.references {
-		if object.Number == 0 {
-			continue
-		}
-		if err := a.reader.probeObject(ctx, object); !errors.Is(err, ErrDamaged) {
-			return err
-		}
-	}
-	return a.newWriter(a.voter.GetClusterID()).checkRegistrations(ctx)
-}
-
-// LogReader returns a non-empty prefix of the batches after index after, through index through.
-type LogReader func(ctx context.Context, after, through event.Index) ([]event.Batch, error)
-
-func (a *Archiver) readLogRange(ctx context.Context, after, through event.Index) ([]event.Batch, error) {
-	return a.readLog(ctx, nil, after, through, math.MaxInt)
-}
-
 // checkOrRepairObject writes found.last again if it is damaged. read has the batches after index after. As in
 // any upload, the store must have the preceding object, so a voter with the wrong store writes nothing.
-func (a *Archiver) checkOrRepairObject(ctx context.Context, found span, check objectCheck, after event.Index, read LogReader) error {
+func (r *repairer) checkOrRepairObject(ctx context.Context, found span, check objectCheck, after event.Index, read LogReader) error {
 	damage := check(ctx, found.last)
 	if !errors.Is(damage, ErrDamaged) {
 		return damage
 	}
-	if err := a.rewriteObject(ctx, found, after, read); errors.Is(err, ErrDamaged) {
+	if err := r.rewriteObject(ctx, found, after, read); errors.Is(err, ErrDamaged) {
 		return damage
 	} else if err != nil {
 		return fmt.Errorf("%w, and writing it again failed: %w", damage, err)
 	}
-	a.config.Logger.Warn("wrote an archive object again", "cause", damage)
+	r.logger.Warn("wrote an archive object again", "cause", damage)
 	return nil
 }
 
 // rewriteObject returns nil only after it has read every byte of found.last back.
-func (a *Archiver) rewriteObject(ctx context.Context, found span, after event.Index, read LogReader) error {
+func (r *repairer) rewriteObject(ctx context.Context, found span, after event.Index, read LogReader) error {
 	earlier := NewEmptyCatalog(found.previous.End)
 	if found.previous.Number > 0 {
-		index, err := a.reader.fetchIndex(ctx, found.previous)
+		index, err := r.reader.fetchIndex(ctx, found.previous)
 		if err != nil {
 			return err
 		}
 		earlier = index.extendCatalog(found.previous.ClusterID)
 	}
-	writer := a.newWriter(found.last.ClusterID)
-	writer.throttle = &a.repairThrottle
+	writer := r.newWriter(found.last.ClusterID)
+	writer.throttle = &r.throttle
 	// AddObject checks this too, but only after the log has been read.
 	if err := writer.checkStoreIdentity(ctx, earlier); err != nil {
 		return err
 	}
-	batches, err := a.collectBatches(ctx, found, after, read)
+	batches, err := r.collectBatches(ctx, found, after, read)
 	if err != nil {
 		return err
 	}
@@ -152,10 +142,10 @@ func (a *Archiver) rewriteObject(ctx context.Context, found span, after event.In
 
 // collectBatches returns the batches of the damaged object found.last. Segments do not end where objects
 // do, so read may lack its first or last batches. Those come from the object, if they are intact there.
-func (a *Archiver) collectBatches(ctx context.Context, found span, after event.Index, read LogReader) (batches []event.Batch, _ error) {
+func (r *repairer) collectBatches(ctx context.Context, found span, after event.Index, read LogReader) (batches []event.Batch, _ error) {
 	for isLocal := found.previous.End.Index >= after; found.getLogPositionAfter(batches).Index < found.last.End.Index; isLocal = !isLocal {
 		if !isLocal {
-			batches = a.reader.appendIntactBatches(ctx, found, batches)
+			batches = r.reader.appendIntactBatches(ctx, found, batches)
 			continue
 		}
 		local, err := read(ctx, found.getLogPositionAfter(batches).Index, found.last.End.Index)
@@ -173,4 +163,17 @@ func (s span) getLogPositionAfter(batches []event.Batch) event.LogPosition {
 		return s.previous.End
 	}
 	return feedplan.GetLastLogPosition(batches)
+}
+
+// checkCatalogIdentity is checkStoreIdentity for a store that lacks the newest objects of catalog.
+func (r *repairer) checkCatalogIdentity(ctx context.Context, catalog Catalog) error {
+	for _, object := range catalog.references {
+		if object.Number == 0 {
+			continue
+		}
+		if err := r.reader.probeObject(ctx, object); !errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	return r.newWriter(r.voter.GetClusterID()).checkRegistrations(ctx)
 }

@@ -84,7 +84,7 @@ func TestRepairWritesNothingWithoutTheStoreOrTheEvents(t *testing.T) {
 		}
 		store.afterPut = func(key string) { t.Errorf("%s was written", key) }
 		store.readCount.Store(0)
-		if err := archiver.repairNewestObjects(t.Context(), voter.record); !errors.Is(err, ErrDamaged) || store.readCount.Load() > 60 {
+		if err := archiver.repairer.repairNewestObjects(t.Context(), voter.record); !errors.Is(err, ErrDamaged) || store.readCount.Load() > 60 {
 			t.Errorf("the repair returned %v after %d reads", err, store.readCount.Load())
 		}
 	}

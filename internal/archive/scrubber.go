@@ -126,7 +126,7 @@ func (s *scrubber) checkObject(ctx context.Context, catalog Catalog, index event
 	if found.previous.End.Index < s.archiver.voter.GetBase().Index {
 		return found, check(ctx, found.last)
 	}
-	return found, s.archiver.checkOrRepairObject(ctx, found, check, found.previous.End.Index, s.archiver.readLogRange)
+	return found, s.archiver.repairer.checkOrRepairObject(ctx, found, check, found.previous.End.Index, newLogReader(s.archiver.voter))
 }
 
 // newVerifier returns a check of every byte. It sets nextTime to when the rate limit allows the next one.

@@ -34,7 +34,7 @@ func (a *Archiver) runSegmentRemoval(ctx context.Context) error {
 		}
 		if errors.Is(err, ErrDamaged) {
 			// The damage may be lost newest objects, which also stop uploads.
-			err = cmp.Or(a.repairNewestObjects(ctx, record), err)
+			err = cmp.Or(a.repairer.repairNewestObjects(ctx, record), err)
 		} else if err == nil && time.Since(probeTime) >= probeInterval {
 			if err = a.probeArchive(ctx, record); err == nil {
 				probeTime = time.Now()
@@ -58,7 +58,7 @@ func (a *Archiver) removeArchivedPrefix(ctx context.Context, record Record) (err
 	checkedIndex := min(max(a.voter.FindMissingPrefix(), a.getExpiredIndex(record.Catalog)), limit)
 	for a.voter.GetBase().Index < limit {
 		if checkedIndex = max(checkedIndex, a.voter.GetBase().Index); checkedIndex < limit {
-			checkedIndex, err = a.confirmObject(ctx, record.Catalog, checkedIndex, a.readLogRange)
+			checkedIndex, err = a.confirmObject(ctx, record.Catalog, checkedIndex, newLogReader(a.voter))
 		}
 		if err == nil {
 			err = a.voter.RemovePrefix(min(checkedIndex, limit))

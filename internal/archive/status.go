@@ -69,7 +69,7 @@ func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string
 	if errors.Is(err, ErrDamaged) {
 		err = fmt.Errorf("%w; check that %s is mounted and is the other voters' --archive, or put the object back", err, a.config.Store)
 	}
-	if refusal := a.succession.refusal.Load(); refusal != nil {
+	if refusal := a.successors.refusal.Load(); refusal != nil {
 		status.SupersededBy, warnings = refusal.successorID, append(warnings, refusal.err.Detail)
 	}
 	if err != nil {

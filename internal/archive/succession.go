@@ -3,16 +3,20 @@ package archive
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
 // The replicated state has a key successorKeyPrefix + "PARENT/SUCCESSOR" for each successor that the parent has found in the archive,
@@ -23,8 +27,13 @@ const (
 	successorOverridden = "overridden"
 )
 
-// succession is what one voter knows about the clusters that supersede its own.
-type succession struct {
+// SuccessorTracker knows the clusters that supersede one voter's own, and whether that voter must refuse appends.
+type SuccessorTracker struct {
+	store  objectstore.Store
+	voter  Voter
+	logger *slog.Logger
+	// isListing is true while listSuccessors runs.
+	isListing atomic.Bool
 	// mutex serializes updateRefusal, and guards listedKeys, the archive's records. A fork changes the cluster ID that they must have.
 	mutex      sync.Mutex
 	listedKeys []string
@@ -48,8 +57,8 @@ func (w Writer) RecordSuccession(ctx context.Context, parentID event.ClusterID) 
 }
 
 // GetAppendRefusal returns the error for appends to a superseded cluster, or else nil. It never blocks.
-func (a *Archiver) GetAppendRefusal() error {
-	if refusal := a.succession.refusal.Load(); refusal != nil {
+func (s *SuccessorTracker) GetAppendRefusal() error {
+	if refusal := s.refusal.Load(); refusal != nil {
 		return refusal.err
 	}
 	return nil
@@ -57,36 +66,36 @@ func (a *Archiver) GetAppendRefusal() error {
 
 // FindSuccessors reads the archive's records about cluster clusterID, this voter's own, and updates GetAppendRefusal.
 // It gives up after successorListingTimeout, because an outage of the archive must not stop appends.
-func (a *Archiver) FindSuccessors(ctx context.Context, clusterID event.ClusterID) {
+func (s *SuccessorTracker) FindSuccessors(ctx context.Context, clusterID event.ClusterID) {
 	ctx, cancel := context.WithTimeout(ctx, successorListingTimeout)
 	defer cancel()
 	// probeArchive reports an outage.
-	_ = runUntilDone(ctx, func() error { return a.listSuccessors(context.WithoutCancel(ctx), clusterID) })
-	a.updateRefusal()
+	_ = runUntilDone(ctx, func() error { return s.listSuccessors(context.WithoutCancel(ctx), clusterID) })
+	s.updateRefusal()
 }
 
 // listSuccessors outlasts FindSuccessors, so that the answer of a slow store counts too. Only one call runs at a time.
-func (a *Archiver) listSuccessors(ctx context.Context, clusterID event.ClusterID) error {
-	if a.isListingSuccessors.Swap(true) {
+func (s *SuccessorTracker) listSuccessors(ctx context.Context, clusterID event.ClusterID) error {
+	if s.isListing.Swap(true) {
 		return nil
 	}
-	defer a.isListingSuccessors.Store(false)
-	return a.config.Store.ListKeys(ctx, getSuccessorDirectory(clusterID), func(key string) {
-		a.succession.mutex.Lock()
-		defer a.succession.mutex.Unlock()
-		if id, err := event.ParseClusterID(path.Base(key)); err == nil && id.String() == path.Base(key) && !slices.Contains(a.succession.listedKeys, key) {
-			a.succession.listedKeys = append(a.succession.listedKeys, key)
+	defer s.isListing.Store(false)
+	return s.store.ListKeys(ctx, getSuccessorDirectory(clusterID), func(key string) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if id, err := event.ParseClusterID(path.Base(key)); err == nil && id.String() == path.Base(key) && !slices.Contains(s.listedKeys, key) {
+			s.listedKeys = append(s.listedKeys, key)
 		}
 	})
 }
 
-func (a *Archiver) getSuccessorKey(successorID string) string {
-	return successorKeyPrefix + a.voter.GetClusterID().String() + "/" + successorID
+func (s *SuccessorTracker) getSuccessorKey(successorID string) string {
+	return successorKeyPrefix + s.voter.GetClusterID().String() + "/" + successorID
 }
 
 // listRecordedSuccessors reads the replicated state.
-func (a *Archiver) listRecordedSuccessors() (activeIDs, overriddenIDs []string) {
-	for _, entry := range a.voter.ListState(a.getSuccessorKey("")) {
+func (s *SuccessorTracker) listRecordedSuccessors() (activeIDs, overriddenIDs []string) {
+	for _, entry := range s.voter.ListState(s.getSuccessorKey("")) {
 		if string(entry.Value) == successorOverridden {
 			overriddenIDs = append(overriddenIDs, path.Base(entry.Key))
 		} else {
@@ -97,13 +106,12 @@ func (a *Archiver) listRecordedSuccessors() (activeIDs, overriddenIDs []string) 
 }
 
 // updateRefusal returns the successors that no operator has overridden, and those of them that the replicated state lacks.
-func (a *Archiver) updateRefusal() (activeIDs, unrecordedIDs []string) {
-	s := &a.succession
+func (s *SuccessorTracker) updateRefusal() (activeIDs, unrecordedIDs []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	activeIDs, overriddenIDs := a.listRecordedSuccessors()
+	activeIDs, overriddenIDs := s.listRecordedSuccessors()
 	for _, key := range s.listedKeys {
-		id, isOwn := strings.CutPrefix(key, getSuccessorDirectory(a.voter.GetClusterID())+"/")
+		id, isOwn := strings.CutPrefix(key, getSuccessorDirectory(s.voter.GetClusterID())+"/")
 		if isOwn && !slices.Contains(activeIDs, id) && !slices.Contains(overriddenIDs, id) {
 			unrecordedIDs = append(unrecordedIDs, id)
 		}
@@ -115,49 +123,52 @@ func (a *Archiver) updateRefusal() (activeIDs, unrecordedIDs []string) {
 	detail := fmt.Sprintf("this cluster refuses appends, because cluster %s has superseded it; send them there, and stop these voters. "+
 		"If that was a mistake, stop that cluster and run `quorlog cluster resume --superseded-by %[1]s`", activeIDs[0])
 	if s.refusal.Swap(&appendRefusal{successorID: activeIDs[0], err: &problem.Error{Code: problem.Superseded, Detail: detail}}) == nil {
-		a.config.Logger.Warn("another cluster has superseded this one, so it refuses appends", "successor", activeIDs[0])
+		s.logger.Warn("another cluster has superseded this one, so it refuses appends", "successor", activeIDs[0])
 	}
 	return activeIDs, unrecordedIDs
 }
 
-func (a *Archiver) runSuccessorSearch(ctx context.Context) {
+func (s *SuccessorTracker) runSearch(ctx context.Context, interval time.Duration) {
 	for delay := pollInterval; notify.Sleep(ctx, delay); {
-		if clusterID := a.voter.GetClusterID(); !clusterID.IsZero() {
-			a.FindSuccessors(ctx, clusterID)
-			delay = a.config.getManifestInterval()
+		if clusterID := s.voter.GetClusterID(); !clusterID.IsZero() {
+			s.FindSuccessors(ctx, clusterID)
+			delay = interval
 		}
 	}
 }
 
-// runSuccessorRecording follows the replicated state, and adds what this voter has found in the archive.
+// runRecording follows the replicated state, and adds what this voter has found in the archive.
 // It has each change checkpointed, because a voter that was killed may lead before it has replayed its log.
-func (a *Archiver) runSuccessorRecording(ctx context.Context) {
+func (s *SuccessorTracker) runRecording(ctx context.Context) {
 	for saved := fmt.Sprint([]string(nil), []string(nil)); notify.Sleep(ctx, statePollInterval); {
-		if recorded := fmt.Sprint(a.listRecordedSuccessors()); recorded != saved {
+		if recorded := fmt.Sprint(s.listRecordedSuccessors()); recorded != saved {
 			saved = recorded
-			a.voter.RequestStateCheckpoint()
+			s.voter.RequestStateCheckpoint()
 		}
-		if _, unrecordedIDs := a.updateRefusal(); len(unrecordedIDs) > 0 && a.voter.GetLeadership().HasQuorum {
-			key := a.getSuccessorKey(unrecordedIDs[0])
+		if _, unrecordedIDs := s.updateRefusal(); len(unrecordedIDs) > 0 && s.voter.GetLeadership().HasQuorum {
+			key := s.getSuccessorKey(unrecordedIDs[0])
 			// The condition keeps an override. After any error, the next iteration repeats the write if it is still needed.
-			_, _ = a.voter.WriteState(ctx, service.StateWrite{Key: key, Value: []byte(successorActive), Condition: event.StateCondition{Key: key}})
+			_, _ = s.voter.WriteState(ctx, service.StateWrite{Key: key, Value: []byte(successorActive), Condition: event.StateCondition{Key: key}})
 		}
 	}
 }
 
 // OverrideSuccessor makes this cluster accept appends although cluster successorID has superseded it.
-func (a *Archiver) OverrideSuccessor(ctx context.Context, successorID event.ClusterID) error {
-	a.FindSuccessors(ctx, a.voter.GetClusterID())
-	activeIDs, _ := a.updateRefusal()
-	_, overriddenIDs := a.listRecordedSuccessors()
+func (s *SuccessorTracker) OverrideSuccessor(ctx context.Context, successorID event.ClusterID) error {
+	s.FindSuccessors(ctx, s.voter.GetClusterID())
+	activeIDs, _ := s.updateRefusal()
+	_, overriddenIDs := s.listRecordedSuccessors()
+	var note *event.AuditNote
 	switch id := successorID.String(); {
-	case slices.Contains(activeIDs, id) || slices.Contains(overriddenIDs, id):
+	case slices.Contains(activeIDs, id):
+		note = auth.NewAuditNote(ctx, event.AuditClusterResume, s.voter.GetClusterID().String(), "although superseded by %s", id)
+	case slices.Contains(overriddenIDs, id):
 	case len(activeIDs) == 0:
-		return problem.Errorf(problem.InvalidRequest, "no cluster supersedes cluster %s; check --servers", a.voter.GetClusterID())
+		return problem.Errorf(problem.InvalidRequest, "no cluster supersedes cluster %s; check --servers", s.voter.GetClusterID())
 	default:
 		return problem.Errorf(problem.InvalidRequest, "--superseded-by is %s, and this cluster is superseded by %s", id, strings.Join(activeIDs, " and "))
 	}
-	_, err := a.voter.WriteState(ctx, service.StateWrite{Key: a.getSuccessorKey(successorID.String()), Value: []byte(successorOverridden)})
-	a.updateRefusal()
+	_, err := s.voter.WriteState(ctx, service.StateWrite{Key: s.getSuccessorKey(successorID.String()), Value: []byte(successorOverridden), Audit: note})
+	s.updateRefusal()
 	return err
 }

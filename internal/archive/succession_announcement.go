@@ -17,7 +17,7 @@ func (a *Archiver) announceSuccession(ctx context.Context, clusterID event.Clust
 	siblingID, searchError := a.findPrecedingSibling(ctx, clusterID, lineage)
 	if !siblingID.IsZero() {
 		err := a.newWriter(siblingID).RecordSuccession(ctx, clusterID)
-		a.FindSuccessors(ctx, clusterID)
+		a.successors.FindSuccessors(ctx, clusterID)
 		return err
 	}
 	if !a.isSuccessionAnnounced.Load() {
@@ -35,7 +35,7 @@ func (a *Archiver) announceSuccession(ctx context.Context, clusterID event.Clust
 // in the parent's directory precedes one without, and of two with records, the lower ID precedes. A cluster decides only about itself,
 // because only its own lineage says which siblings it has superseded.
 func (a *Archiver) findPrecedingSibling(ctx context.Context, clusterID event.ClusterID, lineage Lineage) (event.ClusterID, error) {
-	_, overriddenIDs := a.listRecordedSuccessors()
+	_, overriddenIDs := a.successors.listRecordedSuccessors()
 	hasRecord, siblingIDs := a.isSuccessionAnnounced.Load(), []string(nil)
 	if err := a.config.Store.ListKeys(ctx, getSuccessorDirectory(lineage.ParentID), func(key string) {
 		switch id, err := event.ParseClusterID(path.Base(key)); {

@@ -106,7 +106,7 @@ func (a *Archiver) awaitDueBatches(ctx context.Context, record Record) (batches 
 			continue
 		}
 		scannedCount := len(batches)
-		if batches, err = a.readLog(ctx, batches, last.End.Index, leadership.Commit.Index, maxBytes); err != nil {
+		if batches, err = readLog(ctx, a.voter, batches, last.End.Index, leadership.Commit.Index, maxBytes); err != nil {
 			return nil, err
 		}
 		now := time.Now()

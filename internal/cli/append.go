@@ -127,7 +127,7 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	summary := appendSummary{RequestID: o.requestID}
-	current := upload{producer: cluster.NewProducer(client.ProducerConfig{}), conditions: conditions, summary: summary}
+	current := upload{producer: cluster.NewProducer(client.ProducerConfig{}), conditions: client.Conditions(conditions), summary: summary}
 	if hasRequestID && len(arguments) == 0 {
 		current.storedCount, err = countStoredEvents(command.Context(), cluster, o.requestID)
 	}
@@ -172,8 +172,8 @@ func (o *appendOptions) checkFlags(flags *pflag.FlagSet, isWhole, hasInputIDs bo
 }
 
 // sendInput converts input to appends.
-func (o *appendOptions) sendInput(input io.Reader, isWhole bool, template client.Event, kafkaBatches *kafkaBatchFinder, send sendFunc) error {
-	sendWithPrefix := func(lineNumber int, requestID string, events ...client.Event) error {
+func (o *appendOptions) sendInput(input io.Reader, isWhole bool, template event.Event, kafkaBatches *kafkaBatchFinder, send sendFunc) error {
+	sendWithPrefix := func(lineNumber int, requestID string, events ...event.Event) error {
 		return send(lineNumber, o.requestIDPrefix+requestID, events...)
 	}
 	sender := dataSender{template: template, keyField: o.keyField, requestIDField: o.requestIDField, send: sendWithPrefix}
@@ -196,7 +196,7 @@ func (o *appendOptions) sendInput(input io.Reader, isWhole bool, template client
 	return readCheckedLines(input, sender.sendData)
 }
 
-func (o *appendOptions) buildTemplate(flags *pflag.FlagSet) (template client.Event, err error) {
+func (o *appendOptions) buildTemplate(flags *pflag.FlagSet) (template event.Event, err error) {
 	if template.Topic = o.topic; flags.Changed("topic") {
 		if err := event.ValidateTopic(o.topic); err != nil {
 			return template, err

@@ -11,7 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // lineField is the value of --key-field or --request-id-field.
@@ -38,7 +38,7 @@ func (f *lineField) isSet() bool { return len(f.path) > 0 }
 // dataSender sends each line, or a whole input, as the data of one event.
 type dataSender struct {
 	// template holds what all events have in common.
-	template                 client.Event
+	template                 event.Event
 	keyField, requestIDField lineField
 	send                     sendFunc
 	extractor                fieldExtractor

@@ -32,7 +32,7 @@ type kafkaBatchFinder struct {
 
 // skipIfStored reports whether the cluster has record. Each batch needs a lookup, because a producer
 // that retries across a restore stores any batch again, at another offset.
-func (f *kafkaBatchFinder) skipIfStored(record *client.Record) (isStored bool, err error) {
+func (f *kafkaBatchFinder) skipIfStored(record *event.Record) (isStored bool, err error) {
 	if record.RequestID != f.requestID || record.Offset < f.firstOffset {
 		f.receipt, err = f.findRequest(record.RequestID)
 		if f.isMissing = errors.Is(err, client.ErrNotFound); err != nil && !f.isMissing {
@@ -64,13 +64,13 @@ func (f *kafkaBatchFinder) skipIfStored(record *client.Record) (isStored bool, e
 }
 
 // skipIfOriginalIsStored reports whether record is the copy of an event of a Kafka batch that the cluster has.
-func (f *kafkaBatchFinder) skipIfOriginalIsStored(record client.Record) (isStored bool, err error) {
+func (f *kafkaBatchFinder) skipIfOriginalIsStored(record event.Record) (isStored bool, err error) {
 	parts := copiedKafkaID.FindStringSubmatch(record.RequestID)
 	if parts == nil || record.AppendPosition.Count > 1 {
 		return false, nil
 	}
 	number, _ := strconv.ParseUint(parts[3], 10, 64) // It has at most 18 digits.
-	original := client.Record{RequestID: event.KafkaIDPrefix + parts[1], Offset: client.Offset(number), Event: record.Event}
+	original := event.Record{RequestID: event.KafkaIDPrefix + parts[1], Offset: client.Offset(number), Event: record.Event}
 	if parts[2] == "#" {
 		original.AppendPosition = event.AppendPosition{Index: uint32(min(number, math.MaxUint32)), Count: math.MaxUint32}
 	}
@@ -89,7 +89,7 @@ func (f *kafkaBatchFinder) isCached(offset client.Offset) bool {
 }
 
 // compareWithStored reports whether the batch has the event of record at offset.
-func (f *kafkaBatchFinder) compareWithStored(record *client.Record, offset client.Offset) (isEqual bool, err error) {
+func (f *kafkaBatchFinder) compareWithStored(record *event.Record, offset client.Offset) (isEqual bool, err error) {
 	if offset < f.receipt.Offset || offset >= f.receipt.Offset+client.Offset(f.receipt.Count) {
 		return false, nil
 	}
@@ -103,5 +103,5 @@ func (f *kafkaBatchFinder) compareWithStored(record *client.Record, offset clien
 	if record.ProducerPartition.IsZero() {
 		stored.ProducerPartition = record.ProducerPartition
 	}
-	return bytes.Equal(event.AppendPayload(nil, []client.Event{stored}), event.AppendPayload(nil, []client.Event{record.Event})), nil
+	return bytes.Equal(event.AppendPayload(nil, []event.Event{event.Event(stored)}), event.AppendPayload(nil, []event.Event{record.Event})), nil
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // An import stores each event of the Kafka batch ~kafka/NAME as an append of its own, in one of two forms:
@@ -59,7 +60,7 @@ func (s *kafkaIDSelector) recordForm(separator byte) {
 
 // selectRequestID starts the lookup for the copy of record, which belongs to the batch batchName. awaitID
 // returns the form that the line supports, unless the cluster has the event in the other one.
-func (s *kafkaIDSelector) selectRequestID(batchName string, record *client.Record) (awaitID func() (string, error)) {
+func (s *kafkaIDSelector) selectRequestID(batchName string, record *event.Record) (awaitID func() (string, error)) {
 	if batchName != s.batchName || record.Offset < s.firstOffset {
 		s.batchName, s.firstOffset = batchName, record.Offset
 	}

@@ -32,7 +32,7 @@ type recordImporter struct {
 
 	// These fields describe the append that the next line may extend.
 	requestID             string
-	events                []client.Event
+	events                []event.Event
 	lastOffset            client.Offset
 	lineNumber, byteCount int
 	// expectedCount is 0 unless a line has stated the append's number of events.
@@ -49,7 +49,7 @@ const (
 type importedLine struct {
 	number      int
 	byteCount   int64
-	record      client.Record
+	record      event.Record
 	hasOffset   bool
 	awaitCopyID func() (string, error)
 }
@@ -179,7 +179,7 @@ func newPartialAppendError(lineNumber int, requestID, missingRange string) error
 		lineNumber, requestID, missingRange)
 }
 
-func cloneEvent(original client.Event) client.Event {
+func cloneEvent(original event.Event) event.Event {
 	clone := original
 	clone.Data, clone.Key, clone.Headers = bytes.Clone(original.Data), bytes.Clone(original.Key), slices.Clone(original.Headers)
 	for i, header := range original.Headers {

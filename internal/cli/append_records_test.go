@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 func newKafkaIDSelector(storedIDs ...string) kafkaIDSelector {
@@ -25,7 +26,7 @@ func TestImportRefusesExportedLinesWithoutAppendCount(t *testing.T) {
 	} {
 		for _, requestID := range []string{"a", "~kafka/a"} {
 			isSent := false
-			importer := recordImporter{keepsRequestIDs: true, kafkaIDs: newKafkaIDSelector(), send: func(int, string, ...client.Event) error {
+			importer := recordImporter{keepsRequestIDs: true, kafkaIDs: newKafkaIDSelector(), send: func(int, string, ...event.Event) error {
 				isSent = true
 				return nil
 			}}
@@ -70,7 +71,7 @@ func TestImportRebuildsAppends(t *testing.T) {
 			fmt.Fprintf(&input, `{"offset":%s,"request_id":%q,"data_text":%[1]q%[3]s}`+"\n", offset, requestID, position)
 		}
 		var appends []string
-		importer := recordImporter{keepsRequestIDs: true, allowsPartialAppends: true, kafkaIDs: newKafkaIDSelector("kafka/old@1", "kafka/new#1"), send: func(_ int, description string, events ...client.Event) error {
+		importer := recordImporter{keepsRequestIDs: true, allowsPartialAppends: true, kafkaIDs: newKafkaIDSelector("kafka/old@1", "kafka/new#1"), send: func(_ int, description string, events ...event.Event) error {
 			for _, sent := range events {
 				description += " " + string(sent.Data)
 			}
@@ -92,7 +93,7 @@ func TestImportSkipsTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 	var steps []string
 	importer := recordImporter{
 		keepsRequestIDs: true, allowsPartialAppends: true, kafkaIDs: newKafkaIDSelector(),
-		send: func(_ int, requestID string, _ ...client.Event) error {
+		send: func(_ int, requestID string, _ ...event.Event) error {
 			steps = append(steps, "send "+requestID)
 			return nil
 		},
@@ -148,7 +149,7 @@ func TestImportSkipsCopiesOfTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 		var steps []string
 		importer := recordImporter{
 			keepsRequestIDs: true, allowsPartialAppends: true, kafkaIDs: newKafkaIDSelector(),
-			send: func(_ int, requestID string, _ ...client.Event) error {
+			send: func(_ int, requestID string, _ ...event.Event) error {
 				steps = append(steps, "send "+requestID)
 				return nil
 			},
@@ -173,7 +174,7 @@ func TestImportSkipsCopiesOfTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 
 func TestImportIntoAnEmptyLogLooksUpOnlyAFormThatItHasStored(t *testing.T) {
 	var lookups, sentIDs []string
-	importer := recordImporter{keepsRequestIDs: true, allowsPartialAppends: true, send: func(_ int, requestID string, _ ...client.Event) error {
+	importer := recordImporter{keepsRequestIDs: true, allowsPartialAppends: true, send: func(_ int, requestID string, _ ...event.Event) error {
 		sentIDs = append(sentIDs, requestID)
 		return nil
 	}}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/tools/clientconvert"
 )
 
 // deriveRequestID names an input's event by its number, from 1. Each event is its own append,
@@ -63,7 +64,7 @@ func (s *appendSummary) String() string {
 
 // sendFunc sends one append, whose events need to be valid only during the call. An empty requestID
 // selects deriveRequestID.
-type sendFunc func(lineNumber int, requestID string, events ...client.Event) error
+type sendFunc func(lineNumber int, requestID string, events ...event.Event) error
 
 // upload appends the events of one input, pipelined and in order.
 type upload struct {
@@ -99,7 +100,7 @@ func (u *upload) run(ctx context.Context, readInput func(sendFunc) error) (appen
 	// A read from a pipe cannot be interrupted, so nothing waits for this goroutine after a failure.
 	inputResult := make(chan error, 1)
 	go func() {
-		inputResult <- readInput(func(lineNumber int, requestID string, events ...client.Event) error {
+		inputResult <- readInput(func(lineNumber int, requestID string, events ...event.Event) error {
 			return addLineNumber(lineNumber, u.sendAppend(inputCtx, lineNumber, requestID, events, stopInput))
 		})
 	}()
@@ -119,7 +120,7 @@ func (u *upload) run(ctx context.Context, readInput func(sendFunc) error) (appen
 	return u.summary, cmp.Or(u.failure, inputErr, closeErr)
 }
 
-func (u *upload) sendAppend(ctx context.Context, lineNumber int, requestID string, events []client.Event, stopInput func()) error {
+func (u *upload) sendAppend(ctx context.Context, lineNumber int, requestID string, events []event.Event, stopInput func()) error {
 	// With another input under a used request ID, the events beyond the earlier input's end
 	// would otherwise be stored while the conflicts before them are still in flight.
 	if u.sentCount == u.storedCount {
@@ -148,7 +149,7 @@ func (u *upload) sendAppend(ctx context.Context, lineNumber int, requestID strin
 			u.failure = addLineNumber(lineNumber, err)
 			stopInput()
 		}
-	}, events...)
+	}, clientconvert.ExportEvents(events)...)
 }
 
 // addReceipt counts events that are stored and were not sent.
@@ -158,7 +159,7 @@ func (u *upload) addReceipt(receipt client.Receipt) {
 	u.summary.addReceipt(receipt)
 }
 
-func (u *upload) repeatLastAppend(events []client.Event) error {
+func (u *upload) repeatLastAppend(events []event.Event) error {
 	if !bytes.Equal(event.AppendPayload(nil, events), u.lastPayload) {
 		return fmt.Errorf("%w: the preceding line has the same request ID %q and other content", client.ErrRequestIDConflict, u.last.requestID)
 	}

@@ -26,11 +26,7 @@ both give the same offsets to different events.`,
 		if successorID == (clusterIDFlag{}) {
 			return errors.New("cluster resume needs --superseded-by with the cluster ID that `quorlog status` names in its warning")
 		}
-		report, err := fetchReport(command.Context(), cluster, connection.timeout)
-		if err != nil {
-			return err
-		}
-		address, err := report.findLeaderAddress()
+		address, err := fetchLeaderAddress(command.Context(), cluster, connection.timeout)
 		if err != nil {
 			return err
 		}

@@ -38,9 +38,9 @@ IMPAIRMENTS has the evidence that a live member is late, lossy, starved, slow or
 	return command
 }
 
-func printMembers(output io.Writer, members []service.Member) error {
+func printMembers(output io.Writer, members []client.Member) error {
 	// Comparing lengths first puts gateway-2 before gateway-10.
-	slices.SortFunc(members, func(a, b service.Member) int {
+	slices.SortFunc(members, func(a, b client.Member) int {
 		return cmp.Or(slices.Index(service.Roles, a.Role)-slices.Index(service.Roles, b.Role), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
 	})
 	rows := [][]string{{"NAME", "ROLE", "STATE", "PHI", "ADDRESS", "ACCUSED BY", "IMPAIRMENTS"}}
@@ -55,7 +55,7 @@ func printMembers(output io.Writer, members []service.Member) error {
 		}
 		rows = append(rows, []string{member.Name, string(member.Role), string(member.State), phi, member.Address, strings.Join(suspicionReports, ", "), formatImpairments(member.Impairments)})
 	}
-	if slices.ContainsFunc(members, func(member service.Member) bool { return member.Zone != "" }) {
+	if slices.ContainsFunc(members, func(member client.Member) bool { return member.Zone != "" }) {
 		const zoneColumn = 5
 		rows[0] = slices.Insert(rows[0], zoneColumn, "ZONE")
 		for i, member := range members {

@@ -4,12 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 func TestMembersPrintsTheEvidenceOfEachCauseOnce(t *testing.T) {
 	var output strings.Builder
-	err := printMembers(&output, []service.Member{{Name: "gateway-1", Role: service.RoleGateway, State: service.Alive, Impairments: []service.Impairment{
+	err := printMembers(&output, []client.Member{{Name: "gateway-1", Role: service.RoleGateway, State: service.Alive, Impairments: []service.Impairment{
 		{Cause: service.ImpairmentLate, Reporter: "gateway-1", Evidence: "52 ms"},
 		{Cause: service.ImpairmentUDPBlocked, Reporter: "voter-1", Evidence: "only TCP"},
 		{Cause: service.ImpairmentUDPBlocked, Reporter: "voter-2", Evidence: "only TCP"},

@@ -16,7 +16,8 @@ import (
 
 // parseReadConditions returns a request with the Filter, Since and Until of the flags of `read` or `tail`.
 func parseReadConditions(flags *pflag.FlagSet) (request client.ReadRequest, err error) {
-	request.Filter, err = event.ParseFilter(func(name string) []string { return listFlagValues(flags.Lookup(strings.ReplaceAll(name, "_", "-"))) })
+	filter, err := event.ParseFilter(func(name string) []string { return listFlagValues(flags.Lookup(strings.ReplaceAll(name, "_", "-"))) })
+	request.Filter = client.Filter(filter)
 	if err == nil {
 		request.Since, err = parseTimeFlag(flags.Lookup("since"))
 	}
@@ -28,7 +29,7 @@ func parseReadConditions(flags *pflag.FlagSet) (request client.ReadRequest, err 
 
 // warnOfUnknownTopic ignores a failed lookup, which needs a quorum although the read may not.
 func warnOfUnknownTopic(command *cobra.Command, cluster *client.Client, filter client.Filter) {
-	if !filter.HasTopic() {
+	if !event.Filter(filter).HasTopic() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), topicLookupTimeout)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/api/eventjson"
+	"github.com/quorlog/quorlog/internal/tools/clientconvert"
 )
 
 // The values of --format.
@@ -40,7 +41,7 @@ func (p *recordPrinter) printRecords(records []client.Record) error {
 		if p.format == formatRaw {
 			p.buffer = append(p.buffer, records[i].Data...)
 		} else {
-			p.buffer = p.encoder.AppendRecord(p.buffer, &records[i])
+			p.buffer = p.encoder.AppendRecord(p.buffer, clientconvert.ImportRecord(&records[i]))
 		}
 		p.buffer = append(p.buffer, '\n')
 		// A signal can end the output between two chunks without cutting an event.

@@ -76,14 +76,18 @@ func (r *clusterReport) checkQuorum() error {
 	return fmt.Errorf("%w; start or repair the voters that it waits for, or see `quorlog recover`", errNoQuorum)
 }
 
-// findLeaderAddress fails unless the leader has answered.
-func (r *clusterReport) findLeaderAddress() (string, error) {
-	if err := r.checkQuorum(); err != nil {
+// fetchLeaderAddress fails unless the leader has answered.
+func fetchLeaderAddress(ctx context.Context, cluster *client.Client, timeout time.Duration) (string, error) {
+	report, err := fetchReport(ctx, cluster, timeout)
+	if err == nil {
+		err = report.checkQuorum()
+	}
+	if err != nil {
 		return "", err
 	}
-	index := slices.IndexFunc(r.Voters, func(voter voterReport) bool { return voter.Name == *r.Leader && voter.Status != nil })
+	index := slices.IndexFunc(report.Voters, func(voter voterReport) bool { return voter.Name == *report.Leader && voter.Status != nil })
 	if index < 0 {
-		return "", fmt.Errorf("the leader %s does not answer this command; repeat it, from a host that reaches the voters' addresses", *r.Leader)
+		return "", fmt.Errorf("the leader %s does not answer this command; repeat it, from a host that reaches the voters' addresses", *report.Leader)
 	}
-	return r.Voters[index].Address, nil
+	return report.Voters[index].Address, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/tools/clientconvert"
 )
 
 // clusterReport is the output of `quorlog status`.
@@ -36,12 +37,12 @@ type clusterReport struct {
 	// FeatureLevel is the highest that a voter reports.
 	FeatureLevel wire.FeatureLevel `json:"feature_level"`
 	// Cursors is one voter's view.
-	Cursors []service.CursorStatus `json:"cursors"`
+	Cursors []client.CursorStatus `json:"cursors"`
 	// MemberCounts is one member's gossip view.
 	MemberCounts map[service.Role]map[service.Liveness]int `json:"member_counts"`
 
 	// members is that view.
-	members []service.Member
+	members []client.Member
 }
 
 // voterReport holds a voter's own Status, or the Error that prevented getting it.
@@ -49,7 +50,7 @@ type voterReport struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Error   string `json:"error,omitempty"`
-	*service.Status
+	*client.Status
 }
 
 // fetchReport asks any member for the voters, and then each voter for its status.
@@ -131,8 +132,8 @@ func (v *voterReport) fetchStatus(ctx context.Context, cluster *client.Client) {
 	}
 }
 
-func buildReport(members []service.Member, voters []voterReport) clusterReport {
-	report := clusterReport{Voters: voters, WaitingFor: []string{}, Warnings: []string{}, MemberCounts: service.CountMembers(members), members: members}
+func buildReport(members []client.Member, voters []voterReport) clusterReport {
+	report := clusterReport{Voters: voters, WaitingFor: []string{}, Warnings: []string{}, MemberCounts: service.CountMembers(clientconvert.ImportMembers(members)), members: members}
 	quorumCount, leaderTerm := 0, event.Term(0)
 	for _, voter := range voters {
 		if voter.Status == nil {

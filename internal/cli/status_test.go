@@ -4,12 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 func newVoterWithLeader(name, leader string, term event.Term) voterReport {
-	return voterReport{Name: name, Status: &service.Status{Leader: &leader, Term: term, HasQuorum: true}}
+	return voterReport{Name: name, Status: &client.Status{Leader: &leader, Term: term, HasQuorum: true}}
 }
 
 func formatReport(t *testing.T, voters ...voterReport) string {
@@ -35,10 +36,10 @@ func TestReport(t *testing.T) {
 		{"voters share a host", "warning: a, c share the host 192.0.2.1", []voterReport{
 			{Name: "a", Address: "192.0.2.1:1"}, {Name: "b", Address: "192.0.2.2:1"}, {Name: "c", Address: "192.0.2.1:2"},
 		}},
-		{"all voters await creation", "await the creation", []voterReport{{Name: "a", Status: &service.Status{AwaitsCreation: true}}}},
-		{"a silent voter may have a log", "No quorum.\n", []voterReport{{Name: "a", Status: &service.Status{AwaitsCreation: true}}, {Name: "b"}}},
+		{"all voters await creation", "await the creation", []voterReport{{Name: "a", Status: &client.Status{AwaitsCreation: true}}}},
+		{"a silent voter may have a log", "No quorum.\n", []voterReport{{Name: "a", Status: &client.Status{AwaitsCreation: true}}, {Name: "b"}}},
 		{"catch-up progress", "offset 5 of 9, 3.0 GB copied, 80 MB/s, 1m30s left", []voterReport{
-			{Name: "a", Status: &service.Status{CatchUp: &service.CatchUpProgress{
+			{Name: "a", Status: &client.Status{CatchUp: &service.CatchUpProgress{
 				EndOffset: 5, TargetEndOffset: 9, CopiedBytes: 3e9, BytesPerSecond: 8e7, RemainingSeconds: 90,
 			}}},
 		}},
@@ -50,7 +51,7 @@ func TestReport(t *testing.T) {
 }
 
 func TestReportFindsVotersThatOneGossipViewLacks(t *testing.T) {
-	statuses := map[string]*service.Status{
+	statuses := map[string]*client.Status{
 		"a:1":     {Voters: []service.Endpoint{{Name: "b", Address: "new-b:1"}, {Name: "c", Address: "c:1"}}},
 		"new-b:1": {},
 	}
@@ -64,8 +65,8 @@ func TestReportFindsVotersThatOneGossipViewLacks(t *testing.T) {
 
 func TestReportWaitsOnlyForVotersThatAnOperatorCanStart(t *testing.T) {
 	report := buildReport(nil, []voterReport{
-		{Name: "a", Status: &service.Status{State: service.StateCandidate, WaitingFor: []string{"b", "c"}}},
-		{Name: "b", Status: &service.Status{State: service.StateRecovering, WaitingFor: []string{"c"}}},
+		{Name: "a", Status: &client.Status{State: service.StateCandidate, WaitingFor: []string{"b", "c"}}},
+		{Name: "b", Status: &client.Status{State: service.StateRecovering, WaitingFor: []string{"c"}}},
 	})
 	if actual := strings.Join(report.WaitingFor, ","); actual != "c" {
 		t.Errorf("the report waits for %q, expected c", actual)

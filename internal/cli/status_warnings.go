@@ -52,7 +52,7 @@ func (r *clusterReport) listLearnerWarnings() (warnings []string) {
 }
 
 // fetchGatewayWarnings returns each warning of the live gateways once. Only a gateway knows of its clients' expired tokens and lost records.
-func fetchGatewayWarnings(ctx context.Context, cluster *client.Client, members []service.Member) (warnings []string) {
+func fetchGatewayWarnings(ctx context.Context, cluster *client.Client, members []client.Member) (warnings []string) {
 	var addresses []string
 	for _, member := range members {
 		if member.Role == service.RoleGateway && member.State == service.Alive {

@@ -18,11 +18,7 @@ func newTransferLeaderCommand() *cobra.Command {
 	connection := addConnectionFlags(command)
 	successor := command.Flags().String("to", "", "`NAME` of the next leader (default the voter with the most complete log)")
 	command.RunE = connection.bindVoterClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
-		report, err := fetchReport(command.Context(), cluster, connection.timeout)
-		if err != nil {
-			return err
-		}
-		address, err := report.findLeaderAddress()
+		address, err := fetchLeaderAddress(command.Context(), cluster, connection.timeout)
 		if err != nil {
 			return err
 		}

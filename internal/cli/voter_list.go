@@ -11,7 +11,7 @@ import (
 // clusterMembers is one member's account of its cluster.
 type clusterMembers struct {
 	// listed is from gossip, which may have the address of a voter's earlier machine.
-	listed []service.Member
+	listed []client.Member
 	// voters has the addresses that the member itself uses. It is empty if the member's status fails or has none.
 	voters []service.Endpoint
 	// clusterID is empty if the member is in no cluster.
@@ -49,7 +49,7 @@ func (m clusterMembers) listVoterAddresses() []string {
 	}
 	var live, dead []string
 	for _, voter := range voters {
-		if slices.ContainsFunc(m.listed, func(member service.Member) bool {
+		if slices.ContainsFunc(m.listed, func(member client.Member) bool {
 			return member.Name == voter.Name && member.Address == voter.Address && member.State == service.Dead
 		}) {
 			dead = append(dead, voter.Address)

@@ -75,7 +75,7 @@ func newVoterListCommand() *cobra.Command {
 // mergeAssignments takes the assignments of the latest leader. Without one, it takes the highest that the voters of a cluster know,
 // and only then those of empty voters, which may repeat their --voters.
 func mergeAssignments(voters []voterReport) service.VoterAssignments {
-	var leader *service.Status
+	var leader *client.Status
 	var established, seeded service.VoterAssignments
 	for _, voter := range voters {
 		switch {

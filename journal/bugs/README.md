@@ -18,6 +18,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [audit-of-conditions-and-quotas](audit-of-conditions-and-quotas.md): Audit of conditional appends and quotas
 - [second-audit-of-kafka-clients](second-audit-of-kafka-clients.md): Later audits of Kafka's clients
 - [audit-of-the-last-fixes](audit-of-the-last-fixes.md): wrong-1880 and wrong-1881, and an audit of forks' epochs, throttled uploads and a lost candidacy
+- [audit-of-dense-offsets-and-topic-changes](audit-of-dense-offsets-and-topic-changes.md): loss-2080, hang-2081, wrong-2082 and hang-2083, and an audit of dense offsets, deleted topics and added partitions
 - [loss-1-kafkajs-empty-produce](loss-1-kafkajs-empty-produce.md): kafkajs took the answer to an empty Produce for success
 - [loss-2-successor-of-refused-kafka-batch](loss-2-successor-of-refused-kafka-batch.md): A Kafka batch was acknowledged after its predecessor was refused
 - [loss-3-success-after-failed-comparison](loss-3-success-after-failed-comparison.md): A conflicting Kafka record was reported as delivered
@@ -380,3 +381,12 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-1700-hang-1701-franz-go-keeps-stale-node-ids](hang-1700-hang-1701-franz-go-keeps-stale-node-ids.md): franz-go consumers kept a stale node ID
 - [hang-1860-lost-candidate-refuses-catch-up](hang-1860-lost-candidate-refuses-catch-up.md): A candidate that cannot hear the winner stops copying the log
 - [audit-of-padding-and-stripes](audit-of-padding-and-stripes.md): An audit of padding, stripes and the leader's new commit
+- [audit-of-the-trail-and-the-restructuring](audit-of-the-trail-and-the-restructuring.md): Audit of the audit trail, the restructuring and two Kafka fixes
+- [hang-1284-limited-token-after-trim](hang-1284-limited-token-after-trim.md): A released client with a limited token could not reconnect after a trim
+- [hang-1740-new-client-and-revocation-list](hang-1740-new-client-and-revocation-list.md): A new client did not retry on a member without the list of revoked tokens
+- [hang-1900-forwarded-verified-number](hang-1900-forwarded-verified-number.md): A forwarded append made an intact voter count as lost
+- [audit-of-the-last-changes-to-the-core](audit-of-the-last-changes-to-the-core.md): Hang-2120, and an audit of identity, history and the releases
+- [hang-1901-hang-1902-waits-beside-two-lost-disks](hang-1901-hang-1902-waits-beside-two-lost-disks.md): Hang-1901, hang-1902: Two waits beside two lost disks
+- [last-audit-of-kafka-clients](last-audit-of-kafka-clients.md): The last audit of Kafka's clients
+- [audit-at-peak-load](audit-at-peak-load.md): Audit at peak load, at the highest rate and in overload
+- [hang-2260-voters-wait-for-an-unknown-attestation](hang-2260-voters-wait-for-an-unknown-attestation.md): All voters wait beside an attested epoch that three of them lack

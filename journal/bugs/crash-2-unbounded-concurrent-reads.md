@@ -7,6 +7,7 @@
   The probe of CPU saturation passes through the same slots, so that their queue still starts refusals. The peaks were then 112 and 340 MiB.
 - **Cost:** Two channel operations for each read. The effect on throughput is not measured. HTTP and Kafka connections take no slots.
 - **What remains:** The bug stays open for the gateway. With 0.2 CPUs it still reached 151 MiB, against 205 MiB without the fix in a simultaneous run. Its clients had then opened about 1,800 further connections,
-  probably to compare servers. A connection's goroutine stack is charged to no budget. Both cases also need about 8 idle CPUs to carry their load.
+  probably to compare servers. A connection's goroutine stack was charged to no budget. Both cases also need about 8 idle CPUs to carry their load.
   The leader's `applyBackpressure` sleeps while it holds a slot. That is kept, from reading alone: releasing the slot would let every connection hold a read again.
+- **Later:** [Three more causes](../decisions/gateway-memory.md) are fixed.
 - **Tests:** `TestConnectionsAreNotReadWhileAllSlotsAreTaken`, and the cases `small_gateway_never_recovers_from_stall` and `leader_exceeds_memory_limit_in_stall`.

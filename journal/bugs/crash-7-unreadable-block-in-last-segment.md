@@ -6,4 +6,4 @@
 - **Fix:** In the last segment, a block that fails two reads is replaced with `0xff` bytes, which fail verification and never look like a torn write, also in the copy that a repair writes. An unreadable block after the recovered tip always counts as a known loss.
 - **Cost:** None in speed or format. An unreadable block after the tip counts as a loss even if it held nothing acknowledged, unless the freshness marker proves that.
 - **Later changes:** This fix took transient read errors for permanent damage. loss-40, hang-60 and hang-61 correct that: a repair no longer copies filler bytes, and an unreadable block after the tip stops the voter instead of counting as a loss (hang-62).
-- **Tests:** `TestUnreadableCommittedBlockOfTheLastSegmentIsRepaired`, `TestScrubberFindsAnUnreadableBlockOfTheLastSegment`, `TestUnreadableLastBatchIsNoTornWrite`, `TestRepairKeepsTheEvidenceOfAnUnreadableLastBatch`, and the case `unreadable_sector_in_last_segment_is_never_repaired`.
+- **Tests:** `TestUnreadableCommittedBlockOfTheLastSegmentIsRepaired`, `TestScrubberFindsAnUnreadableBlockOfTheLastSegment`, `TestUnreadableLastBatchIsNoTornWrite`, `TestRepairKeepsTheEvidenceOfAnUnreadableLastBatch`, and the case `unreadable_sector_in_last_segment_is_never_repaired@old_batch`.

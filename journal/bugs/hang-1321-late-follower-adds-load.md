@@ -39,3 +39,28 @@ With twenty followers on one CPU at 50,000 a second, in one run each with tempor
 The followers need four of their five CPUs even when none is late, and one that feeds five others needs about three times the mean while the kernel gives it an equal share.
 Frames in a ring instead of the heap would halve the first touches of memory, but every reader would have to release its batches. The layers of a tail, from the log to the socket's queue, take 7% of the time,
 so pulling pages through them would gain no speed.
+
+## The steady state
+
+Six followers on one CPU are a fifth of that tree. With TLS, one reader each and 38 MB/s of large random events, which is the log's growth at 200,000 appends a second, they used 0.74 of it once their heaps had grown.
+That is 3.3 ns for each byte and follower. The one that feeds the other five used 0.25, and each other 0.10. This is one profile of 4 s, without the key index:
+
+| Share | Where |
+|---|---|
+| 32% | System calls |
+| 26% | AES |
+| 10% | Copying and zeroing, mostly into and out of `crypto/tls` |
+| 4% | The frames' checksums |
+| 4% | The layers of a tail |
+
+Page faults had fallen to 1,200 a second, and a follower decodes no event for an unfiltered reader. **At 400,000 appends a second, thirty followers need 7.4 CPUs, and 4.3 for the first two rows alone.** They have five.
+Removing every copy would not close that gap, so we changed nothing. The case `crowded_followers_lag` runs that load: its lag was 6.2 s, and 14 ms at a tenth of the rate.
+
+Two other suspects were cleared:
+
+- **The tree's shape.** With three children on each head instead of five, the lag at 200,000 a second was 2.0, 1.6 and 2.3 s, against 4.6, 1.5 and 1.9. A second run on the grown heaps gave 1.4 and 1.4 s, against 1.7, 1.7 and 1.9; one more exceeded its time limit.
+  The host withheld a third of the CPUs, and the voters did not hold the rate, so this shows no gain.
+- **Catching up.** `BenchmarkPausedFollowers` of `read/feed` pauses followers for 1 s while the log grows by 100 MB/s, so that they leave the voters' tails. With CPU time to spare, every reader was current again
+  0.1 s after the head resumed, and 0.3 s after all six did, in two runs each. That is about four times the log's growth. It has no TLS and no network delay.
+
+The Go client is no limit either: `BenchmarkTailReplay` decodes 3 million uncompressed events a second on six CPUs.

@@ -8,5 +8,7 @@
   From the burst's end, the gateways acknowledged none without the fix, and 60 to 2,600 a second with it, in two pairs of runs on a busy machine. Two pairs with ordinary voters and a dip of 4 s recovered alike with and without it.
 - **What remains:** With that fix, 2 of 5 runs at peak load still failed appends, 39,031 and 1, against none of 5 runs of v0.2.0. [Those runs](../measurements/cost-of-fixes.md#overload-after-the-fix-of-hang-230) were not traced.
   The scenario also fails without any collapse if the capacity falls so far that an append waits 10 s.
+- **With stated flow control:** It still occurs. The case `retried_burst_fails_appends` puts the voters on one CPU and three gateways on another, and offers a quarter more than their measured capacity.
+  One of four runs on a busy machine failed 4,011 of 494,000 appends, after 610,000 refusals and 495,000 unknown outcomes, at half of the capacity. Its generator sent 2.7 s late, so other work had probably taken CPU time.
 - **Cost:** See hang-230.
-- **Tests:** `quorlog-chaos run --peak --enforce-targets overload-burst`, which needs 32 idle cores and fails only now and then. The case of hang-230 shows the collapse every time without its fix.
+- **Tests:** That case, and `quorlog-chaos run --peak --enforce-targets overload-burst`, which needs 32 idle cores and fails only now and then. The case of hang-230 shows the collapse every time without its fix.

@@ -15,3 +15,5 @@
   On a machine with eight times as many runnable threads as CPUs, `retried_backlog_never_drains` still had 123,000 calls pending after a minute. The calls' timers, errors and garbage collection take the client's CPU.
   Two causes remain. The client's writes wait so long that the gateway refuses most attempts as stale, and at times it sends nothing for over 10 s, probably because no handshake completes. Flushing on the caller's goroutine did not help.
 - **Tests:** `TestAttemptLimitFollowsTheTimeoutAndTheExpiredAttempts`, `TestLateReceiptAnswersOnlyOneIdenticalRetry`, and the case `retried_backlog_drains_on_slow_link`, which needs little CPU.
+
+With one sender, `retried_backlog_never_drains` passed three of three runs, two of them with all processes on two CPUs of a busy machine. It was not repeated with eight times as many runnable threads as CPUs, so the bug stays listed.

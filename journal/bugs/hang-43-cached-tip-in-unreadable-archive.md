@@ -11,4 +11,4 @@ The comparison with a majority of the voters, which replaces an unreadable proof
 
 **Cost.** About 2 s. A copy that is the only seed to answer, and cannot read that batch from its own archive, is followed as in wrong-31.
 
-**Tests.** `TestNewMemberWithUnreadableAnchorFollowsTheMajority`, and the case `restarted_follower_cannot_join_during_archive_outage`.
+**Tests.** `TestNewMemberWithUnreadableAnchorFollowsTheMajority`, and the case `restarted_follower_cannot_join_during_archive_outage@archive_stays_down`.

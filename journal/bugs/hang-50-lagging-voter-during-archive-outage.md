@@ -11,4 +11,4 @@ The [refusal of an unreadable history](unreadable-batch-passes-for-equal-history
 
 **Left for [hang-51](hang-51-two-lagging-voters.md).** With two such voters the wait remained. A majority instead of all other voters would end it, but would let three directories of a copy replace the acknowledged events of two original ones.
 
-**Tests.** The cases `rebooted_voters_wait_for_archive_beside_lagging_voter` and, for hang-51, `rebooted_voters_wait_for_archive_beside_two_lagging_voters`.
+**Tests.** The cases `rebooted_voters_wait_for_archive_beside_lagging_voter@1` and, for hang-51, `rebooted_voters_wait_for_archive_beside_lagging_voter@2`.

@@ -5,4 +5,4 @@
 - **Cause:** A session failed its calls in map order, and the `Producer` resent each at once. Later appends filled the next member's window, and the leader held them until their deadlines.
 - **Fix:** The calls fail in the order of their requests.
 - **Cost:** One sort for each lost or abandoned session.
-- **Tests:** `TestAbandonedCallsFailInTheOrderOfTheirRequests`. The case `producer_stalls_after_move` passes reliably only with the fix of [hang-551](hang-551-producers-of-one-client-stall.md).
+- **Tests:** `TestAbandonedCallsFailInTheOrderOfTheirRequests`. The case `producers_stall_after_restarts@pause` passes reliably only with the fix of [hang-551](hang-551-producers-of-one-client-stall.md).

@@ -23,5 +23,5 @@ such a write whose data has a sector of zeros. Only a second sync before every a
 as a lost disk, and a single voter stops instead of dropping the batch.
 
 **Tests.** `TestLastRecordIsLostUnlessATornWriteExplainsIt`, `TestLossOfARecordedLastBatchIsNoTornWrite`, `TestAttestationDoesNotCountADiskWithADamagedLastBatch`, the simulator's fault
-`damageTailAfterPowerCut`, two planted bugs, and the cases `attestation_loses_event_of_damaged_last_batch` and `attestation_loses_event_damaged_after_clean_shutdown`.
+`damageTailAfterPowerCut`, two planted bugs, and the cases `attestation_loses_event_of_damaged_last_batch@power_cut` and `attestation_loses_event_of_damaged_last_batch@clean_shutdown`.
 `TestTornWriteDoesNotExposeARecordInsideAnEvent` imitated a torn write with a flipped bit, and now drops a sector.

@@ -9,4 +9,4 @@
 - **Cost:** A second write and sync for such a group. Compression removes long runs of zeros, so that takes an uncompressed batch, or a write whose last few bytes are zeros and start a sector.
 - **What remains:** If a truncation or a second power cut removes only the end of such a write, its earlier records have no such proof until the next write, or until the log has been idle for 1 s; see [loss-75](loss-75-damage-in-interrupted-write.md).
 - **Tests:** `TestDamageToAWriteWithZerosIsNoTornWrite`, `TestInterruptedWriteWithZerosIsNoLoss`, `TestAttestationDoesNotCountADiskWithADamagedLastBatch`, a planted bug, and the case
-  `attestation_loses_damaged_event_with_zero_padding`. The simulator's `damageBatch` no longer skips batches that end in zeros.
+  `attestation_loses_event_of_damaged_last_batch@zero_padding`. The simulator's `damageBatch` no longer skips batches that end in zeros.

@@ -10,4 +10,4 @@
 
 **Cost.** One more request for each of these objects. A token that only such an object revokes is valid in the restored cluster, as with a damaged object, until the operator revokes it or restores again.
 
-**Tests.** `TestDeniedObjectOfAnotherClusterIsReported`, and the case `unreadable_object_of_other_cluster_stops_restore`.
+**Tests.** `TestDeniedObjectOfAnotherClusterIsReported`, and the case `unreadable_object_of_other_cluster_stops_restore@older`.

@@ -26,5 +26,5 @@ A full list now deletes its oldest obsolete record first. Deleting a revocation 
 
 **Limit.** In a full list, a revoked token is deleted 24 hours after its expiry or when its key is removed. An older token of the name that is still valid is then the newest.
 
-**Tests.** `TestSelectNewestOrdersByCreation`, the `renewal_*` cases, `next_rotation_revives_revoked_name`, and
+**Tests.** `TestSelectNewestOrdersByCreation`, the `renewal_*` cases, `renewal_without_validity_revives_revoked_name@next_rotation`, and
 `credentials_of_previous_release_survive_upgrade_and_rotation`.

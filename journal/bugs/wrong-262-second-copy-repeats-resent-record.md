@@ -12,4 +12,4 @@ This entry describes v0.3.0. [A later change](../decisions/exports-state-their-a
     But every import with a Kafka record then reads the whole destination, archive included, needs a token for that, and keeps each copied batch's name in memory.
     One record took 8.1 s instead of 0.15 s with 2 million events in the destination, which is 30 s of a log at 70,000 appends a second.
 - **Workaround:** A record with `quorlog-request-id` keeps that ID in a copy, whatever its offset is.
-- **Tests:** The case `second_copy_repeats_kafka_record_resent_after_restore` shows it.
+- **Tests:** The case `import_after_restore_repeats_resent_kafka_record@copy` shows it.

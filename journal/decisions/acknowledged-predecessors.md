@@ -20,15 +20,22 @@ That was correct, but needed a rule for each interface and feature level, so the
 A Go client still compares its last append with the log on each new connection, and a restored or forked cluster has another ID.
 That comparison is the one remaining use of a summary's match: during an outage it only fails to refute the client's own receipt, and orders no append.
 
-## A counterexample: the Kafka producer that reconnects (hang-1285)
+## The Kafka producer that reconnects (hang-1285)
 
-The rule about summaries and "an outage of the archive fails only reads of archived events, and repeats of their IDs" cannot both hold for it.
+The rule about summaries and "an outage of the archive fails only reads of archived events, and repeats of their IDs" seemed to conflict for it.
 Its first batch on a new connection has the sequence N. Kafka's protocol does not say whether N-1 was acknowledged, because five batches may have been in flight. Take two logs:
 
 1. The batch that ends at N-1 was stored a week ago, and only a summary has its ID.
 2. That batch is still on its way through another gateway, and the summary matches its ID by chance.
 
-During an outage the leader sees the same in both. Storing N breaks the order in the second, and waiting stops a new append in the first. We wait.
+During an outage the leader sees the same in both. Storing N breaks the order in the second, and waiting stops a new append in the first. At first we waited.
 
 - `UNKNOWN_PRODUCER_ID` would make most clients continue in a new epoch, but in the second log it fails or reorders a batch that only had to wait.
 - An exact table of every producer's last sequence would decide it, and grows with every producer that has ever connected. It is not built.
+- **The client can tell the two logs apart.** It retries a batch only once all earlier ones are answered, which the rule for a trimmed predecessor already uses. Chosen.
+
+The leader refuses N with a retriable error once the read of its predecessor has failed, or N has expired while it waited for that read. The gateway lets the retry on the same connection name no predecessor,
+and first closes all earlier sequences in the producer's entry. In the second log, no retry of N comes before N-1 is answered, so the summary's match decides nothing.
+Accepting the retry after any refusal would have been simpler, but an overload would then hide a predecessor that a restore has lost.
+
+kafkajs builds its retries anew, so it still waits for the archive, as do clients that cannot be told from it.

@@ -64,6 +64,42 @@ are 11 threads, so we infer that commits waited for a thread. The second design 
 at 16 µs each on this virtual disk. With 2 bits of memory for each ID, no filter passes less than a quarter of the new IDs. Not built: one system call for each group, which would notify the device once,
 and lookups on the other voters, whose filters together would have 10 bits an ID at the price of a round trip.
 
+### Where an append waits, and a third design
+
+A temporary switch changed the leader's method between runs of 4 s on one cluster with 4 billion IDs, at peak load without TLS. The summaries were evicted before each run.
+**The host withheld about 12 of the 32 CPUs throughout,** so only the comparison within a column means anything. Every run was verified.
+
+| Lookups | p50, ms | p99, ms | The disk's reads a second; their mean, ms |
+|---|---|---|---|
+| None: the archived runs are ignored | 99, 109, 87 | 262, 327, 254 | |
+| The workers run, and skip their reads | 106, 135, 253 | 244, 390, 699 | |
+| The workers read, and no append waits for them (unsafe) | 129, 172, 148 | 369, 512, 421 | 9,500 to 12,200; 2.4 to 2.7 |
+| **Unchanged** | 1,529, 1,608, 1,846 | 5,756, 6,669, 7,598 | 17,800 to 18,300; 2.3 to 3.0 |
+| A block's lookups end before the block enters the sequencer | 4,801, 6,344, 6,488 | 10,384 or more; 1,664 to 21,992 appends failed | 12,800 to 15,100; 0.7 to 1.8 |
+
+- **Appends wait for the disk.** On this host it served 18,000 reads a second, where the load needs 43,000. The detour through the workers is a small part.
+- **No overlap with batching or replication can meet the target.** The third row is the bound of every such design. With only a quarter of the reads done, its p99 is 1.4 to 1.7 times the first row's.
+- **The last row is the third design,** which keeps blocks whole and wakes the sequencer less. Each connection then has one block's reads in flight, which is too few.
+  The commit "Look up a block's request IDs before its submission" has it, and the next one removes it.
+
+One system call for a group of reads was measured by itself, in a C program with cold summaries, two runs each:
+
+| Groups of 32 reads | CPU time for each read, µs | Verdict |
+|---|---|---|
+| `POSIX_FADV_WILLNEED`, then `pread` | 8.2, 8.1 | Kept |
+| One `io_submit` with `RWF_NOWAIT`, then `pread` | 8.8, 9.3 | No gain. Wrong guess: that notifying the device is the cost. |
+| One `io_submit` with `O_DIRECT` | 4.7, 4.4 | It saves 0.15 cores, and no read. A voter with spare memory would lose its page cache, which can hold the 8 GB of fingerprints. Destroying the context took 51 ms, which a killed leader's exit would add to a failover. |
+
+Only fewer reads help, and 1 GiB leaves little room. These figures are derived for the generated runs, and none was built:
+
+| Filter in memory | Reads for a new ID |
+|---|---|
+| Today: a prefix of a layer's blocks | 0.69 |
+| Half of every block of that layer, which needs no new format | 0.62 |
+| A ribbon filter, which needs one | About 0.4 |
+
+### Ten years
+
 Ten years are 900 billion IDs. This is an **extrapolation** from two measured sizes, with 1 GiB of index memory:
 
 | | 400 million | 4 billion | 900 billion, extrapolated |
@@ -87,6 +123,28 @@ Archives from `go run ./internal/testing/history`, in a local directory, with th
 
 The local window was nearly empty. A restore of 2.83 billion IDs took 62 s. It still grows by 20 ns an ID, because it copies the summaries: **5 hours for ten years, extrapolated,** against 20 days before. Without them
 the new cluster would start sooner, and then need the archive for every append. It also lists the archive, and reads the objects after the checkpoint.
+
+Those archives had no latency, which hid that a summary was copied in serial reads of 2 MiB. Eight are now in flight. A `restore` of 200 million IDs, alternating on six cores, took these seconds:
+
+| Archive | Serial | Eight reads |
+|---|---|---|
+| A mock bucket with 50 ms of latency | 22.8, 23.3, 23.3 | 6.0, 6.1, 5.5 |
+| A directory in memory | 2.2, 2.9, 3.2 | 2.2, 2.1, 2.5 |
+
+From such a bucket, ten years would have taken 29 hours, and now take at most 7, both extrapolated. A replaced voter uses the same code, at its paced rate. It needs a link of 9 Mbit/s to end eight reads within their timeout.
+
+With 321 MiB of log in the local window, three wipes of one voter gave these seconds. Only its readiness grows with the history, by the download of the summaries.
+
+| History | It votes | It is ready |
+|---|---|---|
+| 40 million IDs | 0.58, 0.57, 0.49 | 1.79, 1.10, 1.28 |
+| 400 million IDs | 0.71, 0.50, 0.59 | 3.57, 2.95, 3.09 |
+
+## Kills during a migration
+
+A script that is not in the repository upgraded five v0.3.0 voters with 200,000 random IDs. From the rise of the feature level on, it killed the leader, another voter or all five about once a second,
+while a client sent new IDs and retried old ones. Four runs had 6 kills before the first checkpoint, 17 between that and the deletion of the last old run, and 12 afterwards.
+All 51,600 answered retries got their original offsets, and each archive passed `archive verify`.
 
 ## Hazards that we found
 

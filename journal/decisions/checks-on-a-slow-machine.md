@@ -57,6 +57,10 @@ A leader that the machine does not run is rightly replaced. Under the noise abov
 
 On a machine that stalls all the time, the count is therefore not enforced. Failed appends and false deaths always are, and no scenario but `voters-on-small-links` had any.
 
+We reviewed whether the widest excuse, one stall of 180 ms in the last two minutes, can be narrowed. The leader acts only on pauses that total 1 s, each counting at most 600 ms, so beside one pause of a scenario the machine must add 400 ms.
+Requiring that sum would enforce more only where the stalls total 180 to 400 ms. It would also expose the elections that the other two rules miss, which we cannot count without the noisy machine. The rule is unchanged.
+The simulator's tests have no such excuse: `TestEvidenceOfTheLeadersKernelDecidesTheWait` and those in `slow_leader_test.go` fail on any leader change beyond the expected ones, also in a pause of 900 ms.
+
 ## Time
 
 The target of 15 minutes is missed. An idle cluster uses 0.4 CPUs, and one at 2,000 appends a second uses 3, of which `perf` shows a third in wake-ups. One thread for each member halves the first figure, but would no longer
@@ -76,7 +80,7 @@ Neither run kept its members' logs, so these are the causes of reproductions.
 
 ### Two observations
 
-- **Timestamps up to 9 s too low, and false clock warnings.** The manual allowed that only with a wrong clock, so it is an open bug, promise-1741. A pause does not advance the retained readings of other voters, which guards against a jump of the monotonic clock.
+- **Timestamps up to 9 s too low, and false clock warnings.** The manual allowed that only with a wrong clock, so it was a bug, [promise-1741](log-time.md#after-a-pause). A pause does not advance the retained readings of other voters, which guards against a jump of the monotonic clock.
   Those readings then outvote the fresh ones. The case `paused_voters_blame_correct_clocks` shows the warnings.
 - **A warning that outlasts an archive's outage.** It says that the checkpoint is not updated, which holds until an attempt succeeds, and attempts are up to a minute apart. No page promised otherwise, and one now says so.
 

@@ -52,3 +52,19 @@ A profile of four small cases shows where their CPU time goes: 95% is in the mem
 
 The planted bug `sync-is-reported-for-queued-writes` went undetected in one full run, and in 1 of 12 runs by itself. We believe that its test then continued the fsync call of a write from the cluster's start, and not that of its append.
 The test now has four rounds. It detected the bug in 36 of 36 runs, five of them in the second round.
+
+## Why 15 minutes stay out of reach
+
+A run of 1,105 checks took 1,479 s and 27,000 CPU seconds, which is 14 minutes of all 32 cores.
+
+| Checks | CPU seconds |
+|---|---|
+| Cases | 9,100 |
+| Scenarios | 9,000 |
+| Go tests, with and without the race detector, and `integration` | 4,700 |
+| Planted bugs, seeds, fuzzing, vet and lint | 4,200 |
+
+A profile of `gateway-paused` has 86% of its time in the members, and 56% in system calls. At 1,000 appends a second each append is its own commit, with its own wake-ups on five voters.
+Only a lower rate or shorter faults would cut that, and those are the tests' workload. The idle scheduling class for the last row could save at most two minutes, and was not tried.
+
+Merging cases saved lines and no time: nineteen scripts became nine with `VARIANTS`, and every variant still needs a cluster of its own.

@@ -22,3 +22,19 @@ An earlier run on an overloaded machine showed no order among them, and neither 
 
 With both, the lag p99 was 214, 107 and 79 ms, so the test can still fail. In a closed loop, 1,000 goroutines made 10 to 19% more appends in three pairs of runs,
 and 160 goroutines from 13% fewer to 6% more.
+
+## With thousands of clients
+
+The aim of half the CPU time is missed. `quorlog bench --protocol client` ran 1,100 clients with TLS at 40,000 appends a second, on six CPUs. A call took 45 µs, against 25 µs on the generator's own connections.
+
+| Part | Share |
+|---|---|
+| The kernel's send, with the gateway's TCP input | 21% |
+| The kernel's reads | 6% |
+| The Go scheduler | 16% |
+| TLS | 8% |
+| The sender and the session: queueing, encoding and results | 13% |
+| Allocation | 2% |
+
+A client with 36 calls a second shares no write and no wake-up, and each call parks two goroutines. Without any of the sender's work and allocations it would still take 38 µs (derived).
+The two designs above therefore help only a client with many concurrent calls. Halving the rest needs one poller for all clients of a process, which a program with one client would not use.

@@ -17,7 +17,7 @@ The member knows that it will stop, so it says so to each kind of user, and serv
 | Members | The impairment `draining` in gossip | v0.3.0 forwards causes that it does not know, and its discovery already omits impaired members. No new format was needed. |
 | Voters | The voter reports itself as unfit to lead while a leader exists | It is the rule for an impaired voter, so a draining one still wins an election that no other can. |
 
-The Go client opens and verifies the new session before it retires the old one, at a random time in the first quarter of the drain.
+The Go client opens and verifies the new session before it retires the old one, at a random time in the first half of the drain. It returns [up to 8 s after its end](mass-reconnects.md#the-work-of-each-member-for-each-restart).
 
 ## Options
 

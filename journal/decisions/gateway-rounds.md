@@ -60,7 +60,7 @@ It needs fewer wake-ups, and so steps of over 8.5 ms, which the p99 of 7 ms excl
 Equal runs differed by 50%, so alternating runs could not resolve the huge pages. Half of 92 gateways of one cluster got them instead, at peak load's rate for each, on two CPUs.
 In six runs a wake-up took 67.7, 64.1, 57.6, 60.8, 76.2 and 76.9 µs without, and 61.8, 58.8, 52.7, 55.9, 69.5 and 70.4 with. Huge pages for the code added nothing that we could resolve.
 
-A buffer is released only with a receipt, only on a member without a local leader, and only while no other goroutine encodes a step. In every other case it is ordinary garbage.
+A buffer is released only with its append's result, only on a member without a local leader, and only while no other goroutine encodes a step. In every other case it is ordinary garbage.
 
 ## On 32 CPUs
 
@@ -106,4 +106,9 @@ Raising the longest step from 6 to 16 ms changed nothing beyond the noise, becau
 **A poller of our own** was not built. By the profiles it would save the empty reads, the switches of goroutines and the monitor thread, 10 to 20% under load and nothing at peak load.
 It needs its own deadlines and blocking writes, and a second path for requests that wait. Of an idle connection's 15 KB of live memory it would remove only the stack, 4.8 KB; `crypto/tls` holds 6.
 
-**The native `refuseIfStale` stays.** It sheds the queue in the clients' sockets, which no credit reaches. HTTP's `resendLines` stays too: it starts a new chain after a failed line, and controls no flow.
+## What stated flow control does not replace
+
+**The native `refuseIfStale` stays.** The leader's credit applies to appends that a member has decoded. A member without CPU time has its queue before that, in its clients' sockets, where only the client's send time shows an append's age.
+In one collapse of [a small gateway](gateway-memory.md) it made 493,000 refusals without decoding an event, and the forwarder 290,000. Replacing it needs a credit from each member to its clients, which released clients would ignore.
+
+**HTTP's `resendLines` stays.** It controls no flow. A failed line ends its chain, and the API promises a result of its own for each later line, so those are sent again in a new chain. It also repeats a line that its token's quota has refused.

@@ -116,6 +116,31 @@ Without the mass failure, the first two rows have 1 and 28 victims with both cha
 The longer suspicions are a trade-off. They remove three quarters of the gossiped false verdicts, which every member lists. But more full probes then list 50 to 90 starved members, each only in its own view.
 We kept them for the fewer listings; those were not counted with 1,001 members. We guessed that members probed again after their verdicts, and forbade that for 20 s. It changed no figure, and was dropped.
 
+### The voters hold the grace periods too
+
+Both kinds of false verdict have one cause. A starved member does state that it lags, but only to five observers, which are lost, starved themselves, or no longer its observers in the judge's view. A full probe asked no observer at all.
+
+| Option | Result |
+|---|---|
+| Longer suspicions | The table above. They stay, for a member that first pauses after the failure, and so has asked for no grace period. |
+| Gossip who lags | Not built. With half of the hosts starved, that is a report of each of 1,000 members to all, when they can least afford it. |
+| A TCP connect, which a starved process's kernel answers | Not built. So does that of a paused process, which must be listed within 5 s. |
+| **A lagging member also sends its heartbeats to the voters, and a judge asks one of them before a verdict** | The table below. All views agree on the voters, and a majority outlives a zone. |
+
+The answer is one packet, a salted Bloom filter, so a lost packet cannot omit a member. The query starts 400 ms before the verdict and tries a further voter every 50 ms. If none answers, as in a partition or with voters of v0.3.0, the verdict is on time and is judged as before.
+The first version listed every member with a grace period and was valid for 1 s, which made three tests of the time to a verdict fail. It now omits grace periods that end within its 600 ms.
+
+`go test ./internal/detect/swim -run StarvedSurvivors -seed N -mass-failure-size MEMBERS -max-starved-wait WAIT` is the model above, with two voters among the lost and none starved. Cells are the victims, and the seeds that have any.
+
+| Members; usual wait; seeds | Before | Now |
+|---|---|---|
+| 100; up to 900 ms; 30 | 110; 26 | 0 |
+| 1,001; up to 400 ms; 3 | 323; 3 | 0 |
+| 200; up to 1.5 s; 10 | 327; 10 | 1; 1 |
+
+The last row has waits of 4.5 s, which exceed the tolerated pause of 3 s. Its victim was not traced. A lagging member now sends ten heartbeats a second instead of five, and each voter gets one of each such member.
+The fix was not run on separate machines.
+
 ## Phi
 
 Phi was a fixed timeout in effect: its floors gave 1.96 s whatever it observed. It now fits the lateness of heartbeats, and starts the probe after 1.26 s on a quiet

@@ -71,6 +71,25 @@ Five voters and nine hosts with 27 gateways ran both builds alternately, at 780,
 
 The leader's CPU time was the limit in both, and the queue only moved behind the proposal. The change is removed.
 
+## With a backlog
+
+A leader with a backlog stored 630,000 a second beside 1.7 idle cores. Counters in a trial build showed four causes. Five voters and 15 hosts with 40 gateways each ran each variant once, for 12 to 20 s and without verification.
+Hypervisors took up to five cores of single machines, so the counters say more than the rates do.
+
+| Cause | Change | By itself |
+|---|---|---|
+| A relay's step had 64 appends, and 3.5% of all appends came in steps too small to compress. | A busy relay waits up to 4 ms for 128. | 5,700 frames a second instead of 10,300, and 0.2% in such steps. With the next row and a plain map for the receipt keys, 7.5 and 8.0 µs for an append instead of 8.7, but 9.4 in a run that fell into a backlog. |
+| Each few uncompressed appends between two frames got a frame of their own. | They move to the front of their batch. | Not separated. Compression fell from 11% of the process, in an earlier run at 550,000, to 7%. |
+| A gateway counted a client's backlog toward a full step, although the client had no credit. It then sent a block for each arrival. | Only appends within the credit count. | In the worst second, 43,700 uncompressed blocks before and 17,300 after. |
+| The credit held the backlog at 32 MiB, which is 56 ms, and bursts reach that. | 56 MiB, which [the read gate](read-gate.md) makes safe | Of 950,000 offered, 724,000 with 32 MiB, 783,000 with 64 MiB, and 854,000 with 128 MiB and twice the window |
+| Half of all frames need a lookup, and on a busy leader a quarter of those got no slot or took over 1 ms. | 24 slots and 5 ms | After a pause, 12,000 to 53,000 appends a second were compressed again, against 90,000 to 168,000. |
+
+**What did not pay.** A window of 32 MiB stored 747,000 against 724,000, and doubled the commit time. A window of at least 50 ms of commits fails `TestGoodputIsFlatUnderOverload`.
+A credit at half of the queue overshoots the limit of `TestCreditKeepsTheQueueOfAFastLeaderFromFilling`. We kept both tests, and neither change.
+
+**What remains** at 700,000 a second, of 8.0 µs: the tunnel and the kernel outside the process 2.9, decoding and validation 0.8, TLS and system calls 0.8, the index 0.8, the sequencer 0.55, the hashes and tags 0.5, compression 0.35, and all else 1.3.
+The tunnel has one thread, which was three quarters busy. It carried at most 640 MB/s in and out, so 600 bytes for each append allow about 1,000,000 a second. No part of the process is more than a tenth of the whole.
+
 ## Batching clients on the leader
 
 The target of 2,000,000 a second is **missed**, and these changes show no gain there. Runs alternated on 32 virtual CPUs with one generator, and each was verified.
@@ -84,4 +103,22 @@ The target of 2,000,000 a second is **missed**, and these changes show no gain t
 
 The host's noise exceeds any difference. In the best run the member's queue used 0.96 cores and the sequencer 0.68, so the queue is now the first serial limit.
 Behind it is the sum: a client's appends arrive as single frames, and the leader spends about 10 µs on each, 3 of them compressing. With the generator and the other voters, 2,000,000 a second need all 32 cores.
-The target therefore needs clients that send compressed blocks, as relays do, and a queue that handles a block as one entry. That is not built.
+The target therefore needs clients that send compressed blocks, as relays do, and a queue that handles a block as one entry.
+
+### Compressed blocks from clients
+
+`5ef21ded` measures the most that this design could give. Its 64 connections send prepared blocks of 128 with a gateway's credentials and a window of 2 MiB. The leader decodes and validates them, but has no queue before its sequencer, and checks no token or quota.
+It counts the replies, and does not read the log back. It alternated with today's clients on 32 virtual CPUs, which waited 1 to 2 s for the host in each round.
+
+    scripts/bench-blocks 1200000 1600000 2000000
+
+| Sender; offered | Thousands a second | p99, ms | Leader's cores | Its sequencing goroutine's |
+|---|---|---|---|---|
+| Today's clients; 1,200,000 | 864, 1,040, 1,082 | 3,673, 1,752, 1,491 | 12 to 14 | 0.6 to 0.7; the queue's 0.8 to 1.0 |
+| Blocks; 1,200,000 | 1,198, 1,199, 1,199 | 27, 18, 16 | 7 to 8 | 0.8 to 1.0 |
+| Blocks; 1,600,000 | 1,412, 1,544, 1,530 | 614, 214, 242 | 9 | 1.0 |
+| Blocks; 2,000,000 | 1,459, 1,563, 1,477 | 1,499, 1,149, 1,466 | 9 | 1.0 |
+
+Even this bound **misses** the target, because the sequencer takes 0.65 µs for each append. The target allows about 0.4, so the sequencer would have to decide whole blocks, beside its rules for single appends.
+Moving only the compression to the client frees 3.4 cores, and leaves the queue's limit. Tokens, topics, quotas and fair turns are all enforced in or before that queue, so blocks would need a second version of each.
+We did not build that for a fifth more at the target's latency, and `cb152cf7` removes the prototype. Gateways already move the compression off the leader.

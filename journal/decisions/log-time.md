@@ -31,6 +31,21 @@ A single voter is its own majority. Holding back its steps would misdate events 
 The simulator steps the clocks of a minority by up to two years, and checks that no leader selects a timestamp that is ahead.
 With the leader's own clock put back, the default seeds fail.
 
+## After a pause
+
+The bound of 1 s made every reading lag after a longer pause. The old readings then outvoted the correct clocks (promise-1741). When five voters were paused for 6 s and the leader resumed first,
+it stamped an append 5.1 s too low, in three of three runs. Two survivors of five also warned of each other's clocks for as long as the others were down.
+
+| Option | Verdict (reasoned; only the last was built) |
+|---|---|
+| Count the whole pause | A jump of both own clocks would put the log's time in the future for good. |
+| Count up to a minute | Longer pauses stay wrong, and a jump moves the log by a minute. |
+| Build no batch for 1 s after a pause | Every pause would cost another second, and the readings of stopped voters would still lag. |
+| Forget the readings that lag, and build no batch until a majority has readings again | Chosen. No batch could commit without that majority. |
+
+For 1 s after a pause, a reading that is over 2 s behind the own clock is dropped, because it may have waited in a socket. Correct clocks thus end the wait with their first current readings.
+If the own clock has jumped, all readings are dropped for that second, and then outvote it.
+
 ## A log that is already ahead
 
 Nothing lowers its time. Timestamps are covered by the checksum chain, and the search by time is a binary search in segments, caches and

@@ -124,6 +124,86 @@ No append failed. **Pacing does not cause the waits of 12 s,** which also occur 
 The same comparison on `reconnect-storm` decided nothing. The host withheld 380 to 1,400 CPU seconds in five of six runs, and both builds failed over 100,000 appends in each of those.
 The one calm run, with pacing, **failed 77 appends,** had a backlog of 5.3 s, and made connected Go clients wait for 15 s. So pacing does not reliably prevent failed appends.
 
+## The work of each member for each restart
+
+No append waits for a move. The waits come from CPU time, so we profiled a restart with little else running: 635 members at 2,000 appends a second, for 16 s on shared CPUs. Cells are CPU seconds, of 141 in all members.
+
+| Work | Seconds | Change |
+|---|---|---|
+| Gossip's packets | 22 | None; see below |
+| Listing the gateways and selecting a relay, under the mutex of the appends | 12.8 | The view stays sorted, and is merged with the sorted reports. The selection, 2.9 s of it, is unchanged. |
+| TLS handshakes | 9.2 | Rings follow planned restarts once a second, so an observer of a moment dials nobody. |
+| Recomputing the rings | 3.5 | The same |
+| Kafka's topology, which each gateway rebuilds every 5 s | 3.5 | It uses the sorted view, and slices of their final size. |
+| Garbage collection | 8.8 | Less garbage from the above |
+
+Clients also moved within 1 s of a drain of 4 s, and returned just while the restarted gateways started. They now move within its first half, and return at a random time up to the drain's length after it.
+
+`quorlog-chaos run --peak --secure --heal-without-load rolling-restart-all`, cut to its first group, alternately on 32 cores, with `perf record -a -g -F 49`. These changes were not measured one at a time.
+
+| | Before | Now |
+|---|---|---|
+| Worst wait, ms (target 500) | 2,557; 1,525; 1,378 | **1,002; 1,365**; no result within 50 s |
+| Appends over 100 ms, thousands | 493; 447; 729 | 252; 199 |
+| Dials for about 4,600 moves, thousands | 17.2; 12.7; 12.4 | 8.0; 9.2 |
+| The worst median of 100 ms in the drain's first second, ms | 381; 312; 380 | 197; 92 |
+| Withheld CPU seconds, with the storm below | 5; 6; 362 | 11; 40; 453 |
+
+No finished run failed an append. **The target is still missed.** While the 158 members start, gossip takes 2.4 to 3.1 cores, TLS 1.8 to 2.0, state exchanges about 1, and work that we did not attribute about 1 more than before. The gateways' CPUs had no idle time before.
+
+The case `restart_of_crowded_gateways_delays_appends` restarts a quarter of the gateways, which share two CPUs. The waits depend on the members for each CPU far more than on the load. The long ones were not traced.
+
+| Gateways; appends a second; their busy CPUs before | Longest wait, ms |
+|---|---|
+| 60; 9,000; 1.3 | 121, 167 |
+| 60; 19,000; 2.0 | 242 |
+| 200; 6,000; 1.6, which is the case's default | 12,159 and 9,004; 12,461 without the listen queue below |
+
+Two further designs for the gossip, in `TestRollingRestartOfAQuarterIsCheap` with 635 members and stages of 8 s. Each changes one line. Cells are the drain, the exit and the start; an idle member sends 5.7 packets a second.
+
+| Design | Packets for each member and second | State exchanges | Views agree, s |
+|---|---|---|---|
+| As it is | 14.0; 12.8; 17.5 | 0; 3; 1,595 | 0.7; 1.2; 1.6 |
+| A planned restart is forwarded in one round instead of two | 14.0; 11.0; 13.7 | 0; 107; 1,716 | 0.7; 1.9; 2.4 |
+| `gossipRepeatDelay` of 400 ms instead of 150 | 12.8; 11.9; 16.5 | 0; 6; 1,674 | 1.7; 1.4; 2.2 |
+
+The packets are full, so spacing them gains little. One round saves a fifth of the extra packets, and adds 225 TLS handshakes and 0.7 s. Neither was kept.
+
+## Refusals cost more than handshakes
+
+The storm's generators had always shared CPUs with the gateways. The case `handshake_storm_delays_connected_producers` separates them: 800 Go clients append 4,000 times a second through 16 gateways on one CPU, which that fills half.
+Then 8,000 more dial at once, with twice that rate, which exceeds what the CPU can serve. The product collapsed while its clients used a third of a core.
+
+In `perf`, completed handshakes took about 3% of the gateways' CPU and appends about 15%. Most of the rest accepted a connection, parsed its hello, held it for a second and refused it, at about 130 µs each.
+The gate admitted one handshake in each turn of Go's scheduler, whereas the listener accepted without a limit. A refused client dialed its next server at once, and a new one failed for good after its third.
+
+Each row is one run of 35 s.
+
+| Design | Connected: appends a second; longest wait, s | New: failed appends; dials, thousands; acknowledged, thousands |
+|---|---|---|
+| Before | 1,266; 9.6 | 61,471; 215; 23 |
+| A client retries a refused handshake, after 0.5 to 4 s without any dial | 3,496; 1.5 | 2,987; 70; 123 |
+| **And a gateway accepts only while few wait at its gate, and refuses with one raw write after 2 s in the listen queue** | 3,402; 1.9 | 1,416; 62; 204 |
+| The same with a `pacingFactor` of 1 instead of 4 | 3,596; 1.3 | 6; 49; 227 |
+| The same without pacing | 2,764; 1.7 | 0; 37; 233 |
+
+- A listen queue without that refusal and without pacing failed 6,205 appends in 16 s. Its head was as old as the clients' timeout, which a new client takes for a wrong address.
+- Voters and followers accept at once as before, because other members' connections must not wait behind clients.
+- The failures that remain are of new clients that pacing keeps out for 30 s, while the connected ones fill the CPU. Less pacing is better here. We kept the factor, because it was chosen at peak load, where the other two were not run.
+
+`reconnect-storm` at peak load ran after each restart above. Its storm comes from the generator's own connections, which redial after 50 ms, so only the gateways' change applies to them.
+
+| | Before | Now |
+|---|---|---|
+| Failed appends | 0; 0; no result | 0; no result; no result |
+| Worst wait of the connected Go clients, s | 3.0; 2.2 | 2.6 |
+| Worst wait of the other connected producers, s | 11.6; 9.6 | 4.3 |
+| Backlog, s | 1.1; 1.3 | 1.4 |
+| One storm generator's p99, s | 1.3; 1.4; 3.1 | 1.2; 1.5; 6.7 |
+
+A limit of 55 s ended three runs before their figures. Both third runs were on a noisy host, and the new build's had 17,649 unanswered attempts against 602. **These runs prove no gain at peak load.**
+Handshakes take 2 to 3.8 cores there in both builds, and appends 17 to 20. Session resumption would not help: these clients are new.
+
 ## An idle connection
 
 With 5,000 TLS connections at a gateway, each held 8.2 KiB of stack and 7.3 KiB of live heap, and added about 24 KiB to the resident size.
@@ -136,6 +216,7 @@ Half of the heap is inside `crypto/tls`. The next step is a connection without a
 With 10,000 connections, one added 19.4 and 20.0 KiB to the anonymous resident size. Its live heap is 7 KiB: 1.8 for the two AES-GCM states, 0.9 for the session's buffers, 0.9 for the session,
 0.7 for `transport.Conn`, and 0.6 for its own TLS configuration. Its stack is 4.1 KiB, and the rest is free heap. We tried less headroom for the collector: `GOGC=25` gave 16.0 and 16.3 KiB.
 That still misses the aim and collects four times as often, so it is not the default. The live memory alone is nearly the aim, so only a design without the stack can meet it.
+Clients' connections have since shared one TLS configuration, and 10,000 Go clients then added 20.0 KiB each instead of 20.6, in one run each.
 
 ## Kafka clients of a draining gateway
 

@@ -86,3 +86,7 @@ The worst wait falls by 110 to 230 ms. The second row flatters the third by abou
 **At peak load the target is missed.** On one machine, two runs added 1,253 and 1,323 ms, with 11 and 57 withheld CPU seconds. In the first, the median of the oldest appends waited 925 ms, so the miss is in the tail.
 An alternating comparison there was useless, because the host withheld 200 to 2,200 CPU seconds in each run. One trial on
 [noisy separate machines](../measurements/faults-on-separate-machines.md#zones-the-storm-and-2000-members) added 1,075 ms.
+
+We profiled one run of the command above, with the leader's read gate. The worst wait was 1,070 ms, after 156 ms before the pause, and the medians of the oldest appends were 917 to 960 ms.
+The first 500 ms after the pause committed 28,000 appends a second, 2.3 times the load. Only 0.4 to 0.6 of the 6 CPUs were idle then, against 0.7 before. Members' appends took 3.1 of them, the generator 1.2 and the schedulers 0.6, as before the pause.
+Garbage collection, gossip and TLS took under 0.2 together. So no extra work appears: the backlog drains with the CPU time that larger batches save. Peak load was not profiled.

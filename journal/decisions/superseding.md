@@ -70,3 +70,8 @@ refuses there until the operator states it with `--attest-stopped`. Rejected:
 
 Old voters that were only cut off, and cannot read the archive, keep acknowledging. No record can stop them without making every append depend on the archive. The pinned cluster ID keeps
 members and clients of the new cluster away from them.
+
+## The two seconds before the record is saved
+
+`old_cluster_acknowledges_appends_after_restore` once saw an acknowledgement after its restart without the archive. It had stopped the old voters just after their first refusal, within the two seconds that the manual gives them to save it.
+With an immediate stop, 1 of 6 runs failed, and that was the only one whose logs lacked the record. The case now waits for those two seconds. The window remains: such a cluster acts like one that has never read the archive.

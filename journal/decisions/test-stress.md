@@ -111,8 +111,9 @@ The rounds found these:
 Reading found three more classes. Set-ups called `transfer-leader` once, although it is refused while the successor lags. Three tests took a leader's name for valid after a long wait.
 And a planted bug had 100 s, while the search for one took 87 s, so a slower machine would have reported it as undetected.
 
-These remain, and each needs a pause of about a second or more within a short window:
-`TestDroppedSegmentsMeanASilentHostAndCauseARedial`, `TestGatewayWithASlowPathToTheLeader` and `TestTimeoutIncludesTheWaitForRevocations`.
+Three more tests needed a pause of about a second within a short window: `TestDroppedSegmentsMeanASilentHostAndCauseARedial`, `TestGatewayWithASlowPathToTheLeader` and `TestTimeoutIncludesTheWaitForRevocations`.
+They compare real durations. They keep their limits, and are skipped instead of failing if a ticker has measured a pause of over 250 ms. Making the first one's listener drop segments too did not help:
+24 of 144 runs under pauses still failed, because the kernel ends the probe connections during a pause, and the verdict is then rightly another.
 The tests under an open load need about two CPUs with the race detector, and collapse at a third of that. `.ci/run` reserves those CPUs.
 
 What failed in the method:

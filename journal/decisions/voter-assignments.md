@@ -90,3 +90,5 @@ No run failed an append. "Withheld" is how long those CPUs waited for their host
 | `b7bee409`, 15 minutes earlier | 30,779; 855; 362 | 156; 115; 39 | 139; 11; 1.6 | **The first failed:** a gateway did not answer for its status within 60 s |
 
 The failed run and the one of 115 s kept about 23 CPUs busy throughout, and were not traced. The later build has no change that aims at them, so they may recur.
+
+Three later runs of `71b5c792` alone all passed, with no failed append. Their worst waits were 853, 443 and 411 ms, while the host withheld 37, 9 and 7 s.

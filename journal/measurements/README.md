@@ -24,3 +24,4 @@ Each entry has the figures of its time. [docs/performance.md](../../docs/perform
 - [one-machine-with-blocks](one-machine-with-blocks.md): Rates and waits on one machine, with blocks, beside v0.3.0
 - [conditions](conditions.md): The cost of conditions
 - [released-versions](released-versions.md): The manual's figures of v0.1.0 and v0.2.0
+- [producer-protocols](producer-protocols.md): What a gateway spends on each protocol

@@ -1,7 +1,7 @@
 # The tenfold load on the path of blocks
 
-**The target of 700,000 appends a second at a p99 of 50 ms is missed.** The cluster ran 550,000 a second for two minutes, verified, with a p50 of 30 ms and a p99 of 120 ms. It had run 450,000 with a p99 of 1.9 s.
-One set of machines held 700,000 for 25 s. On two others that rate did not hold: the leader stores 650,000 to 750,000 a second once it has a backlog, and much less while its hypervisor withholds cores.
+**700,000 appends a second held for two minutes with twelve followers, and [every receipt was verified](#verified-and-overloaded). The targets for latency and lag are missed.**
+The p99 was 82 ms in a typical second and 2.7 s over the run, against 50 ms. Followers lagged by 3 to 10 s at p99, against 250 ms.
 
 ## The questions
 
@@ -15,6 +15,106 @@ With [blocks](../decisions/blocks.md), one 32-core machine no longer saturates t
 6. With striped connections and a leader that compresses nothing twice, what limits the rate, and what makes the p99? One machine has no tunnel, no limit for one stream, and too few cores for 600 gateways.
 7. Why does a commit take 30 ms at that rate, with round trips of 2 ms and syncs of 1 ms? Five voters and six hosts with a few large gateways suffice for that.
 8. Do the window of 16 MiB and the queue of 128 MiB cap the rate when hypervisors delay commits? The same small cluster answers that.
+9. With a backlog the leader stored 630,000 a second beside 1.7 idle cores. Does the credit hold it back, and what do larger frames from the relays save it? One machine cannot run 600 gateways at that rate, and has no tunnel. Five voters and 15 load hosts answer that.
+10. Does the result hold 700,000 a second for two minutes with twelve followers, and how fast does it recover from a pause?
+11. Is every receipt of such a run right, and what are its percentiles and the followers' lag? Does the read gate keep the goodput at 1.25 and 3 times the capacity, with a pause of the leader? One machine cannot offer those rates through 600 gateways, so this takes the same 32.
+
+## Verified, and overloaded
+
+`5ff9339f` ran with the method below on 32 of 34 machines, and followers had caches of 20 GiB. The voters were five of the fastest in a test of 6 s. Processors differed by up to 1.7 times, and all traffic passed a tunnel.
+These are all four runs, in their order. Percentiles of all hosts are upper bounds, 9% apart, and omit the first 5 s.
+
+    scripts/measure-host ... --separate-followers --rate 700000 --duration 122 -- --timeout 60s --keys 1000000 --topics parcel-scans,payments
+
+| 700,000 a second for 122 s | Result | Target |
+|---|---|---|
+| Stored | 85.4 million, which is 700,000 a second. No append failed, 7.5 million attempts were refused and retried, and there was no election. | 700,000 |
+| Verified | By all 27 generators, 39 to 65 s after the load | Every receipt |
+| Latency of all hosts | p50 46 ms, p99 **2.7 s**, p99.9 5.0 s. The slowest append took 10.2 s. | p99 of 50 ms |
+| Median host in the median second | p50 32 ms, p99 **82 ms**. That host's p99 was at most 50 ms in 15 seconds, and over 200 ms in 42. | |
+| Follower lag at p99: half, 90%, last | **5.0, 8.0, 10.4 s** | 250 ms |
+| Leader | 8.0 µs for an append; 2.2 idle cores, and 0.2 withheld | |
+
+Two episodes make the p99. In seconds 25 to 33 the leader stored 649,000 a second, and in seconds 59 to 71 it stored 625,000. Commits then took about 30 ms instead of 7 to 12, and the backlogs drained at 756,000 to 779,000.
+In the first, one voter lost 1.3 cores, but it lost as many in good seconds. In the second, the leader lost 0.7, and its syncs took 1.9 ms instead of 0.6. We did not isolate either cause.
+
+Every follower lagged, also those with five idle cores. A feed is one TCP stream, which carries 150 to 200 MB/s here, and the log grew by 140 MB/s, or 160 while a backlog drained. We believe that a late follower therefore catches up slowly, but did not test that.
+
+### Overload with a pause
+
+    scripts/measure-host ... --separate-followers --rate RATE --duration 14 --pause-leader-at 5 -- --timeout 2s --keys 1000000 --topics parcel-scans,payments
+
+The rates are 1.25 and 3 times a capacity of 800,000. Refused appends are retried for 2 s, and the leader pauses for 900 ms. No run had an election.
+
+| Offered a second | 1,000,000 | 2,400,000 | 1,000,000 again |
+|---|---|---|---|
+| Acknowledged a second, over the whole load | 714,000 | 674,000 | **443,000** |
+| Stored a second: seconds 2 to 5; 7 to 14, after the pause | 875,000; 757,000 | 726,000; 792,000 | **439,000; 520,000** |
+| Failed after 2 s, of those offered | 21% | 67% | 49% |
+| Mean commit after the pause, ms | 31 | 26 | 37 |
+| Cores withheld from the leader; from the worst other voter | 0.0; 1.4 | 0.2; 2.4 | 1.2; 2.4 |
+| Verified | **By 12 of 27 generators**, with 3,400 receipts | Yes | Yes |
+
+The first two runs kept 95 and 99% of the capacity after the pause, although the first fell to 692,000 in its last four seconds. At 2,400,000 the load hosts had only one idle core.
+**The third kept 65%,** and was as slow before the pause. Its leader lost up to 2.3 cores in single seconds, and the rate rose to 800,000 in the last, when it lost 0.2. That is the known limit of [a leader that loses CPU time](#other-loads).
+
+The first run's check was incomplete through a defect of the generator, and found no violation. One follower lagged by 14 s, and a single read from it used up the timeout of 2 s. A read now has time to try every member, and the third run has only that change.
+
+### Making the verification finish
+
+Each generator reads the whole log, because a second copy of one of its appends could be anywhere. All 27 read it from the five voters: 460 GB, or at least 140 s at a tunnel's best 640 MB/s. That [had not finished after 400 s](#with-the-read-gate).
+Checking another generator's event takes 0.46 µs besides decompression, or 40 s of CPU time for this log, on eight cores.
+
+| Option | Bytes between machines | Verdict |
+|---|---|---|
+| Skip other generators' events without decoding them | 460 GB from 5 machines | Not built, because it saves no bytes |
+| Exchange digests or receipts, and read the log once | 17 GB | Not built. It needs a protocol between generators, and a digest names no wrong receipt. |
+| **Read the host's own follower, or else all followers and voters** | 260 GB from 17 machines | 39 to 65 s, and the checker is unchanged |
+
+Streams take ranges of 200,000 events from a shared counter, so a slow member serves fewer. They reuse their buffers now; we did not measure that by itself.
+The chained checksum at the end of each range must equal that of a voter's batch, so a follower cannot vouch for its own tail.
+This does not show that the voters can still read every old byte from their disks. A generator without `--member-host`, as in the chaos scenarios, therefore still reads only voters.
+
+## With the read gate
+
+`c2d7469e` has [the read gate](../decisions/read-gate.md) and [larger frames](../decisions/leader-cpu.md#with-a-backlog). It ran with the method below on 32 of 35 machines, and the voters were those that had lost the least CPU time. Each row is one run.
+Processors differed by up to a third, and all traffic passed a tunnel. "Typical" is the median host in the median second.
+
+    scripts/measure-host ... --separate-followers --rate 700000 --duration 125 -- --timeout 60s --keys 1000000 --topics parcel-scans,payments
+
+| Run | Result | Verified |
+|---|---|---|
+| 700,000 for 125 s | 87.1 million stored, which is 697,000 a second, with no failed append and no election. Typical p50 34 ms, and p99 77 ms. The median host's p99 was at most 50 ms in 13 seconds, and **over 200 ms in 29**, up to 2.0 s. | **No** |
+| 700,000, and the leader pauses for 900 ms | No election. The median host's p99 was 1.0 to 2.9 s, and 62 ms **after 10 s**. | No |
+| Peak load for 12 s | p50 7.5 ms and p99 36 ms from the fifth second; typical p99 12 ms | Yes |
+| The same with `781a785` | 8.2 and 46 ms; 14 ms | Yes |
+
+Each of the 27 generators reads the whole log of 17 GB back, and none had finished after 400 s, when the machines' budget ended. They report the followers' lag and the percentiles of the whole run only afterwards, so those are **missing** too.
+
+The leader took 8.1 µs for an append, had 2.1 idle cores, and lost 0.15. Its capacity on such machines is 750,000 to 900,000, so any disturbance leaves a backlog for seconds. Two caused nearly all slow seconds:
+
+- **Seconds 11 to 22:** the hypervisors withheld 3 to 5 cores from two voters, and up to one from the leader.
+- **From second 107 to the end,** with about 680,000 stored: a read of the leader's disk took 1 to 3 ms instead of 0.1, and it made 2,000 a second for lookups and merges. Blocks wait for those lookups, which may have held their connections back. We did not isolate that.
+
+### Other loads
+
+These ran on five voters and 15 or 17 load hosts without followers, and were not verified.
+
+| Run | Result |
+|---|---|
+| 700,000 for 105 s, with `--stop-voter 16 66` | The voter returned 36 million events, or about 7 GB, behind. No election, 700,000 stored, and a typical p99 of about 65 ms. It copied 220 MB/s against the log's 130, and had made up half when the load ended. Disks of 25 GB do not allow a backlog of 30. |
+| `--payload random`, 450,000 offered | 350,000 a second. The leader had 3.7 idle cores, and its tunnel carried 640 MB/s. |
+| 700,000 for 110 s on a leader that lost four cores throughout | **138,000 a second,** and appends failed after 60 s. It kept its role, because an overloaded leader's delay counts as its own work. The build lacked the last two fixes of the gate. |
+
+A handover for withheld CPU time is not built. Voters would have to state that time in their probes, and transfer only to one that loses less.
+
+One 32-core machine ran 16 gateways and 4 followers without TLS, at 700,000 offered for 5 s, in turn and three times. All runs were verified. Its CPUs waited 244 to 385 s for the host in each round of 60 s, so only the ratios mean anything.
+
+| Log | Thousands a second |
+|---|---|
+| Empty | 416, 345, 317 |
+| With an archive in a directory, and `--archive-interval 1s` | 410, 372, 340 |
+| With a billion random request IDs (`scripts/bench-history DIR 1000000000 4 16`) | 277, 271, 309 |
 
 ## Method
 
@@ -82,7 +182,9 @@ The last row was to show whether the later build is slower than that of the thir
 - **Waiting for credit.** Once a backlog exists, the busiest producers wait 1 to 2 s, while one that sends little waits about 100 ms. The load starts at its full rate, and its first second leaves such a backlog.
 - **A slower machine.** The followers had the machines that lost the most, up to 4 cores, and one sent 436 MB/s to its children. Their target of 250 ms is missed. In the third column the worst hosts were mostly those with a follower, which sent up to 774 MB/s.
 
-## What stands in the way
+## What stood in the way
+
+The first and the third point led to [the later changes](#with-the-read-gate).
 
 1. **A backlog lowers the capacity to about the target.** With one, the leader took 9.3 µs for an append and compressed for 12 to 17% of its time, because blocks get smaller, gateways bypass their relays, and frames lose appends. It still had 1.7 idle cores,
    and stored more at 2,100,000 offered than at 700,000, so the credit probably holds it back too. [A larger window and queue](../decisions/leader-cpu.md#a-larger-window-and-queue-did-not-pay) gained nothing while hypervisors were busy, and were not compared on quiet machines.

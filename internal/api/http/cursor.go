@@ -40,13 +40,9 @@ func (h *handler) serveCursors(response http.ResponseWriter, request *http.Reque
 }
 
 func (h *handler) serveCursor(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	ctx, cancel := newBackendContext(request)
-	defer cancel()
-	cursor, err := h.backend.GetCursor(ctx, strings.TrimPrefix(request.URL.Path, cursorPathPrefix))
-	if err != nil {
-		return err
-	}
-	return h.writeDocument(response, request, cursor)
+	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+		return h.backend.GetCursor(ctx, strings.TrimPrefix(request.URL.Path, cursorPathPrefix))
+	})
 }
 
 // serveCursorWrite serves PUT and DELETE.
@@ -88,6 +84,9 @@ func parseCursorWrite(request *http.Request, query url.Values) (service.CursorWr
 	body, err := readCursorBody(request.Body, write.IsDeletion)
 	if err != nil {
 		return write, err
+	}
+	if write.IsAudited = query.Has("audit"); write.IsAudited && query.Get("audit") != "1" {
+		return write, newParameterError("audit", query.Get("audit"), "1, or omit it")
 	}
 	if body.Name != "" && body.Name != write.Name {
 		return write, problem.Errorf(problem.InvalidRequest, "name is %.255q in the body and %.255q in the path; remove it from the body", body.Name, write.Name)

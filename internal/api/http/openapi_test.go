@@ -3,26 +3,70 @@ package httpapi
 import (
 	"maps"
 	"net/http"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/getkin/kin-openapi/openapi3"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-func loadOpenAPI(t *testing.T) *openapi3.T {
-	document, err := openapi3.NewLoader().LoadFromFile("../../../docs/openapi.yaml")
+// openAPIDocument has the parts that these tests compare with the code. The end-to-end tests validate the whole document.
+type openAPIDocument struct {
+	// Paths is indexed by path, and then by a method in lower case or "parameters".
+	Paths      map[string]map[string]yaml.Node
+	Components struct {
+		Parameters map[string]openAPIParameter
+		Schemas    map[string]*openAPISchema
+	}
+}
+
+type openAPIOperation struct {
+	Parameters []openAPIParameter
+	Security   *[]any
+}
+
+type openAPIParameter struct {
+	Reference string `yaml:"$ref"`
+	Name, In  string
+}
+
+type openAPISchema struct {
+	Reference  string           `yaml:"$ref"`
+	AllOf      []*openAPISchema `yaml:"allOf"`
+	Items      *openAPISchema
+	Properties map[string]*openAPISchema
+	Enum       []string
+}
+
+func loadOpenAPI(t *testing.T) (document openAPIDocument) {
+	content, err := os.ReadFile("../../../docs/openapi.yaml")
 	if err == nil {
-		err = document.Validate(t.Context())
+		err = yaml.Unmarshal(content, &document)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
 	return document
+}
+
+func (d openAPIDocument) mapOperationsByMethod(t *testing.T, path string) map[string]openAPIOperation {
+	operations := map[string]openAPIOperation{}
+	for key, node := range d.Paths[path] {
+		if key == "parameters" {
+			continue
+		}
+		var operation openAPIOperation
+		if err := node.Decode(&operation); err != nil {
+			t.Fatal(err)
+		}
+		operations[strings.ToUpper(key)] = operation
+	}
+	return operations
 }
 
 func expectDocumented(t *testing.T, subject string, documented, actual []string) {
@@ -41,18 +85,22 @@ func (r *route) mapEndpointsByMethod() map[string]endpoint {
 
 func TestOpenAPIHasEveryRouteAndParameter(t *testing.T) {
 	var prefixes []string
-	for path, item := range loadOpenAPI(t).Paths.Map() {
+	document := loadOpenAPI(t)
+	for path := range document.Paths {
 		prefix, _, _ := strings.Cut(path, "{")
 		if prefixes = append(prefixes, prefix); routes[prefix] == nil {
 			continue
 		}
-		endpoints := routes[prefix].mapEndpointsByMethod()
-		expectDocumented(t, path, slices.Collect(maps.Keys(item.Operations())), slices.Collect(maps.Keys(endpoints)))
-		for method, operation := range item.Operations() {
+		endpoints, operations := routes[prefix].mapEndpointsByMethod(), document.mapOperationsByMethod(t, path)
+		expectDocumented(t, path, slices.Collect(maps.Keys(operations)), slices.Collect(maps.Keys(endpoints)))
+		for method, operation := range operations {
 			var names []string
 			for _, parameter := range operation.Parameters {
-				if parameter.Value.In == openapi3.ParameterInQuery {
-					names = append(names, parameter.Value.Name)
+				if name, isReference := strings.CutPrefix(parameter.Reference, "#/components/parameters/"); isReference {
+					parameter = document.Components.Parameters[name]
+				}
+				if parameter.In == "query" {
+					names = append(names, parameter.Name)
 				}
 			}
 			expectDocumented(t, method+" "+path, names, endpoints[method].parameters)
@@ -66,31 +114,31 @@ func TestOpenAPIHasEveryRouteAndParameter(t *testing.T) {
 
 // A healthy cluster omits many of these fields, so responses alone do not show them.
 func TestOpenAPIHasEveryFieldAndErrorCode(t *testing.T) {
-	schemas := loadOpenAPI(t).Components.Schemas
+	document := loadOpenAPI(t)
+	schemas := document.Components.Schemas
 	for name, body := range map[string]any{
 		"ReplicaReport": service.ReplicaReport{}, "Member": service.Member{}, "ElectionReport": service.ElectionReport{}, "Topic": service.Topic{}, "CursorWrite": cursorBody{},
 		"AssignRequest": assignmentBody{}, "AssignProgress": service.AssignProgress{},
 	} {
-		expectFieldsDocumented(t, name, schemas[name].Value, reflect.TypeOf(body))
+		document.expectFieldsDocumented(t, name, schemas[name], reflect.TypeOf(body))
 	}
-	var documentedCodes, codes []string
-	for _, code := range schemas["Problem"].Value.Properties["code"].Value.Enum {
-		documentedCodes = append(documentedCodes, code.(string))
-	}
+	var codes []string
 	for code := range statusCodes {
 		codes = append(codes, string(code))
 	}
-	expectDocumented(t, "Problem.code", documentedCodes, codes)
+	expectDocumented(t, "Problem.code", schemas["Problem"].Properties["code"].Enum, codes)
 }
 
-func expectFieldsDocumented(t *testing.T, path string, schema *openapi3.Schema, goType reflect.Type) {
+func (d openAPIDocument) expectFieldsDocumented(t *testing.T, path string, schema *openAPISchema, goType reflect.Type) {
 	switch {
+	case schema.Reference != "":
+		d.expectFieldsDocumented(t, path, d.Components.Schemas[strings.TrimPrefix(schema.Reference, "#/components/schemas/")], goType)
 	case len(schema.AllOf) == 1:
-		expectFieldsDocumented(t, path, schema.AllOf[0].Value, goType)
+		d.expectFieldsDocumented(t, path, schema.AllOf[0], goType)
 	case goType.Kind() == reflect.Pointer:
-		expectFieldsDocumented(t, path, schema, goType.Elem())
+		d.expectFieldsDocumented(t, path, schema, goType.Elem())
 	case goType.Kind() == reflect.Slice:
-		expectFieldsDocumented(t, path, schema.Items.Value, goType.Elem())
+		d.expectFieldsDocumented(t, path, schema.Items, goType.Elem())
 	case goType.Kind() == reflect.Struct:
 		var names []string
 		for _, field := range reflect.VisibleFields(goType) {
@@ -99,7 +147,7 @@ func expectFieldsDocumented(t *testing.T, path string, schema *openapi3.Schema, 
 				names = append(names, name)
 			}
 			if property := schema.Properties[name]; property != nil {
-				expectFieldsDocumented(t, path+"."+name, property.Value, field.Type)
+				d.expectFieldsDocumented(t, path+"."+name, property, field.Type)
 			}
 		}
 		expectDocumented(t, path, slices.Collect(maps.Keys(schema.Properties)), names)

@@ -84,8 +84,8 @@ func TestTailResumesAfterLastEventID(t *testing.T) {
 
 type laggingReader struct{ service.Reader }
 
-func (laggingReader) Tail(context.Context, event.Offset, func(service.Page) error) error {
-	return problem.Errorf(problem.Lagging, "no\nleader")
+func (laggingReader) OpenTail(context.Context, event.Offset) service.Tail {
+	return servicetest.NewFailingTail(problem.Errorf(problem.Lagging, "no\nleader"))
 }
 
 func TestLaggingTailEndsWithAnErrorEvent(t *testing.T) {

@@ -82,6 +82,17 @@ func (h *handler) writeDocument(response http.ResponseWriter, request *http.Requ
 	return writeEncodedDocument(response, request, func(memory *budget.Reservation) ([]byte, error) { return h.backend.EncodeDocument(memory, document) })
 }
 
+// writeQueryResult is writeDocument for the result of query, whose context has the request's timeout.
+func (h *handler) writeQueryResult(response http.ResponseWriter, request *http.Request, query func(context.Context) (any, error)) error {
+	ctx, cancel := newBackendContext(request)
+	defer cancel()
+	document, err := query(ctx)
+	if err != nil {
+		return err
+	}
+	return h.writeDocument(response, request, document)
+}
+
 // writeList is writeDocument for the result of buildList, which waits for a slot until ctx ends.
 func (h *handler) writeList(ctx context.Context, response http.ResponseWriter, request *http.Request, slots budget.DecoderSlots, buildList func() (any, error)) error {
 	return writeEncodedDocument(response, request, func(memory *budget.Reservation) ([]byte, error) {

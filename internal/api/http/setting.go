@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/url"
@@ -18,13 +19,10 @@ const (
 )
 
 func (h *handler) serveSettings(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	ctx, cancel := newBackendContext(request)
-	defer cancel()
-	settings, err := h.backend.ListSettings(ctx)
-	if err != nil {
-		return err
-	}
-	return h.writeDocument(response, request, map[string][]service.Setting{"settings": settings})
+	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+		settings, err := h.backend.ListSettings(ctx)
+		return map[string][]service.Setting{"settings": settings}, err
+	})
 }
 
 func (h *handler) serveSettingWrite(response http.ResponseWriter, request *http.Request, _ url.Values) error {
@@ -38,11 +36,7 @@ func (h *handler) serveSettingWrite(response http.ResponseWriter, request *http.
 	if err := json.Unmarshal(text, &body, json.RejectUnknownMembers(true)); err != nil || body.Value == nil {
 		return problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid; send {"value": "TEXT"} in at most %d bytes`, text, maxSettingBodyBytes)
 	}
-	ctx, cancel := newBackendContext(request)
-	defer cancel()
-	stored, err := h.backend.SetSetting(ctx, strings.TrimPrefix(request.URL.Path, settingPathPrefix), *body.Value)
-	if err != nil {
-		return err
-	}
-	return h.writeDocument(response, request, stored)
+	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+		return h.backend.SetSetting(ctx, strings.TrimPrefix(request.URL.Path, settingPathPrefix), *body.Value)
+	})
 }

@@ -62,6 +62,7 @@ func TestTimeoutIncludesTheWaitForRevocations(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			skipIfPaused := servicetest.WatchPauses(t)
 			key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 			recorder := timeoutRecorder{timeouts: make(chan time.Duration, 1)}
 			backend := servicetest.NewLog().NewBackend()
@@ -72,9 +73,11 @@ func TestTimeoutIncludesTheWaitForRevocations(t *testing.T) {
 			response := server.sendRequest(request.method, request.target, request.body, "Authorization", "Bearer "+token, "Idempotency-Key", "a")
 			defer response.Body.Close()
 			if len(recorder.timeouts) == 0 {
+				skipIfPaused()
 				t.Fatalf("the request got status %d without reaching the backend", response.StatusCode)
 			}
 			if timeout, limit := <-recorder.timeouts, service.DefaultTimeout-confirmationDelay/2; timeout <= 0 || timeout > limit {
+				skipIfPaused()
 				t.Fatalf("the backend's timeout is %s, expected a positive one of at most %s", timeout, limit)
 			}
 		})

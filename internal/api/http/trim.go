@@ -25,13 +25,9 @@ func (h *handler) serveTrim(response http.ResponseWriter, request *http.Request,
 		return problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid; send {"before_offset": N} or {"before_time": "RFC 3339"}, `+
 			`and optionally "dry_run" and "pass_cursors", in at most %d bytes`, text, maxTrimBodyBytes)
 	}
-	ctx, cancel := newBackendContext(request)
-	defer cancel()
-	result, err := h.backend.TrimLog(ctx, body)
-	if err != nil {
-		return err
-	}
-	return h.writeDocument(response, request, result)
+	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+		return h.backend.TrimLog(ctx, body)
+	})
 }
 
 // continueAtLogStart moves a read that names no offset to the start of the log, if err states a later one.
@@ -52,7 +48,8 @@ func (h *handler) checkTailStart(ctx context.Context, read service.ReadRequest) 
 	if read.Filter.HasTopic() {
 		ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
 		defer cancel()
-		if topic, err := h.backend.GetTopic(ctx, read.Filter.Topic); err == nil && topic.FirstOffset >= startOffset {
+		_ = h.backend.RefreshTopics(ctx) // A stale first offset is only lower.
+		if topic, _ := h.backend.PeekTopic(read.Filter.Topic); topic.FirstOffset >= startOffset {
 			return nil
 		}
 	}

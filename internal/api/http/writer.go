@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"strings"
@@ -11,23 +12,16 @@ import (
 const writerPathPrefix = "/v1/writers/"
 
 func (h *handler) serveWriters(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	ctx, cancel := newBackendContext(request)
-	defer cancel()
-	writers, err := h.backend.ListWriters(ctx)
-	if err != nil {
-		return err
-	}
-	return h.writeDocument(response, request, map[string][]service.Writer{"writers": writers})
+	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+		writers, err := h.backend.ListWriters(ctx)
+		return map[string][]service.Writer{"writers": writers}, err
+	})
 }
 
 func (h *handler) serveWriterStart(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	ctx, cancel := newBackendContext(request)
-	defer cancel()
-	started, err := h.backend.StartWriter(ctx, strings.TrimPrefix(request.URL.Path, writerPathPrefix))
-	if err != nil {
-		return err
-	}
-	return h.writeDocument(response, request, started)
+	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+		return h.backend.StartWriter(ctx, strings.TrimPrefix(request.URL.Path, writerPathPrefix))
+	})
 }
 
 func (h *handler) serveWriterDeletion(response http.ResponseWriter, request *http.Request, _ url.Values) error {

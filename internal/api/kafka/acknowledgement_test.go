@@ -24,14 +24,26 @@ import (
 type failingRegistry struct {
 	service.TopicRegistry
 	failureCount atomic.Int32
+	// isFailing is true until the lookup whose refresh has failed looks at the view again.
+	isFailing atomic.Bool
 }
 
-func (r *failingRegistry) GetTopic(ctx context.Context, name string) (service.Topic, error) {
+func (r *failingRegistry) PeekTopic(name string) (service.Topic, bool) {
 	if r.failureCount.Load() > 0 {
-		r.failureCount.Add(-1)
-		return service.Topic{}, problem.NoQuorum
+		if r.isFailing.Swap(false) {
+			r.failureCount.Add(-1)
+		}
+		return service.Topic{}, false
 	}
-	return r.TopicRegistry.GetTopic(ctx, name)
+	return r.TopicRegistry.PeekTopic(name)
+}
+
+func (r *failingRegistry) RefreshTopics(ctx context.Context) error {
+	if r.failureCount.Load() > 0 {
+		r.isFailing.Store(true)
+		return problem.NoQuorum
+	}
+	return r.TopicRegistry.RefreshTopics(ctx)
 }
 
 type requestFinderFunc func(ctx context.Context, requestID string) (event.Receipt, error)

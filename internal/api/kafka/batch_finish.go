@@ -74,7 +74,7 @@ func (s *server) awaitBatch(ctx context.Context, pending *pendingBatch) error {
 
 // isStoredWhole reports whether finishBatches would return a success at once.
 func (p *pendingBatch) isStoredWhole() bool {
-	return p.err == nil && !p.plan.IsSplit && p.answeredCount.Load() == 1
+	return p.err == nil && p.denseLookups == nil && !p.plan.IsSplit && p.answeredCount.Load() == 1
 }
 
 // finishBatches runs on the responder.
@@ -82,7 +82,7 @@ func (c *connection) finishBatches(ctx context.Context, batches []*pendingBatch)
 	c.memory.pin()
 	defer c.memory.unpin()
 	c.awaitBatches(ctx, batches)
-	return mapSlice(batches, func(pending *pendingBatch) batchResult {
+	results := mapSlice(batches, func(pending *pendingBatch) batchResult {
 		baseOffset, err := pending.getBaseOffset()
 		if pending.run != nil {
 			err = c.answerBatch(pending, err)
@@ -92,6 +92,8 @@ func (c *connection) finishBatches(ctx context.Context, batches []*pendingBatch)
 		}
 		return batchResult{runKey{pending.topic, pending.partition}, baseOffset, err}
 	})
+	c.convertBaseOffsets(ctx, batches, results)
+	return results
 }
 
 // answerBatch turns the batch's own result into its answer.
@@ -117,12 +119,13 @@ func (p *pendingBatch) getBaseOffset() (baseOffset int64, err error) {
 	var conflicts conflictError
 	recordIndex, resends := 0, p.resends
 	for i, receipt := range p.receipts {
+		isEqual := true
 		if receipt.Count == 0 {
-			if !resends[0].isEqual {
-				conflicts.firstRequestID = cmp.Or(conflicts.firstRequestID, p.appends[i].RequestID)
-				conflicts.records = append(conflicts.records, kmsg.ProduceResponseTopicPartitionErrorRecord{RelativeOffset: int32(recordIndex)})
-			}
-			receipt, resends = resends[0].stored, resends[1:]
+			receipt, isEqual, resends = resends[0].stored, resends[0].isEqual, resends[1:]
+		}
+		if !isEqual {
+			conflicts.firstRequestID = cmp.Or(conflicts.firstRequestID, p.appends[i].RequestID)
+			conflicts.records = append(conflicts.records, kmsg.ProduceResponseTopicPartitionErrorRecord{RelativeOffset: int32(recordIndex)})
 		}
 		if i == 0 {
 			baseOffset = int64(receipt.Offset)
@@ -137,6 +140,14 @@ func (p *pendingBatch) getBaseOffset() (baseOffset int64, err error) {
 	return baseOffset, nil
 }
 
+// refuseReusedSequence also refuses the successor, which would find the other records' request ID, and may arrive at any gateway.
+func (s *server) refuseReusedSequence(ctx context.Context, pending *pendingBatch) error {
+	if err := s.Store.RecordReuse(ctx, pending.run.Key, pending.run.Epoch, pending.started.EndSequence); err != nil {
+		return newEntryError(err)
+	}
+	return errSequenceReused
+}
+
 // resolveRefusal returns nil for a refused batch that is in fact stored, or else its error for the producer.
 func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refusal error) error {
 	switch first := pending.appends[0]; {
@@ -146,16 +157,19 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 		if err := s.compareResends(ctx, []*resend{retried}); errors.Is(err, problem.NotFound) {
 			// The leader has found an overlap with a batch that ends at another sequence.
 			return errSequenceReused
-		} else if err != nil || retried.isEqual {
-			pending.receipts[0] = retried.stored
+		} else if err != nil {
 			return err
 		}
-		// The successor would find the other records' request ID, and may arrive at any gateway.
-		if err := s.Store.RecordReuse(ctx, pending.run.Key, pending.run.Epoch, pending.started.EndSequence); err != nil {
-			return newEntryError(err)
+		if retried.isEqual {
+			pending.receipts[0] = retried.stored
+			return nil
 		}
-		return errSequenceReused
+		return s.refuseReusedSequence(ctx, pending)
 	case errors.Is(refusal, problem.PredecessorMissing) && pending.plan.IsFirst && first.After != "":
+		if problem.IsArchiveFailure(refusal) {
+			pending.acceptRetryWithoutPredecessor()
+			return refusal
+		}
 		// A deposed leader may lack the predecessor, so only a confirmed absence is final.
 		if _, err := s.findRequest(ctx, first.After); errors.Is(err, problem.NotFound) {
 			return s.refuseMissingPredecessor(pending)
@@ -164,14 +178,22 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 	return refusal
 }
 
-// refuseMissingPredecessor cannot tell a trimmed predecessor from one that another gateway still holds, but a client retries a batch only once all earlier ones are answered.
+// refuseMissingPredecessor cannot tell a trimmed predecessor from one that another gateway still holds.
 // A final error would make the client send the batch in a new epoch, although another gateway may yet store an earlier attempt.
 func (s *server) refuseMissingPredecessor(pending *pendingBatch) error {
-	if s.Backend.GetStartOffset() == 0 || pending.quirks.has(quirkRebuildsRetries) {
+	if s.Backend.GetStartOffset() == 0 || !pending.acceptRetryWithoutPredecessor() {
 		return kafkaproducer.ErrPredecessorRejected
 	}
-	pending.run.update(func(run *kafkaproducer.Run) { run.RecordTrimmedPredecessor(pending.plan.Sequences) })
 	return kafkaproducer.ErrPredecessorTrimmed
+}
+
+// acceptRetryWithoutPredecessor relies on the client to retry a batch only once all earlier ones are answered. It returns false for a client that may not.
+func (p *pendingBatch) acceptRetryWithoutPredecessor() bool {
+	if p.quirks.has(quirkRebuildsRetries) {
+		return false
+	}
+	p.run.update(func(run *kafkaproducer.Run) { run.RecordUnknownPredecessor(p.plan.Sequences) })
+	return true
 }
 
 func (s *server) findRequest(ctx context.Context, requestID string) (event.Receipt, error) {

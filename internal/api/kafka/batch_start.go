@@ -31,6 +31,8 @@ type pendingBatch struct {
 	omitsAnswer bool
 	// quirks are those of the batch's request.
 	quirks quirkSet
+	// denseLookups is nil unless the answer needs a dense offset.
+	denseLookups *denseLookupQueue
 	// isFenced is kafkastate.Location.IsFenced.
 	isFenced bool
 	// err is the answer to a batch that has failed. The responder may set it too.
@@ -41,12 +43,16 @@ type pendingBatch struct {
 	appendBytes, addedBytes int
 	plan                    kafkaproducer.Plan
 	started                 kafkaproducer.Batch
+	// epochClaim, unless empty, replaces the After of each append. See event.ParseKafkaEpoch.
+	epochClaim string
 
 	// outcome delivers the first error of an append, or else nil once receipts is complete. It is nil unless the appends have started.
 	outcome chan error
 	// receipts has the zero value for each append of a split batch that had a request ID conflict.
 	receipts      []event.Receipt
 	answeredCount atomic.Int64
+	// denseLookup is set before outcome delivers nil, or else by the responder.
+	denseLookup *denseLookup
 
 	// These fields belong to the responder. resends has an element for each request ID conflict.
 	result  kafkaproducer.Result
@@ -150,9 +156,14 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 	}
 	// A fenced batch may still learn its offset if it is stored, but stores nothing new.
 	if _, err = c.findRequest(ctx, pending.appends[len(pending.appends)-1].RequestID); errors.Is(err, problem.NotFound) {
-		err = fmt.Errorf("producer %d has used an epoch after %d, or has continued without this batch: %w", pending.run.Key.ID, pending.run.Epoch, kerr.InvalidProducerEpoch)
+		err = pending.newFencedError()
 	}
 	return err
+}
+
+// newFencedError is final, so a producer that has restarted its sequences below the fence takes a new epoch.
+func (p *pendingBatch) newFencedError() error {
+	return fmt.Errorf("producer %d has used an epoch after %d, or has continued without this batch: %w", p.run.Key.ID, p.run.Epoch, kerr.InvalidProducerEpoch)
 }
 
 // getMissingBytes returns what the appends need beyond the batch's reservation. They replace the encoded batch, which may be compressed.
@@ -166,6 +177,9 @@ func (c *connection) checkOrder(pending *pendingBatch) (err error) {
 	if c.client.quirks.has(quirkRebuildsRetries) {
 		return c.repartitions.filterRefusal(pending, err)
 	}
+	if err != nil {
+		pending.run.update(func(run *kafkaproducer.Run) { run.RecordUnknownPredecessor(pending.plan.Sequences) })
+	}
 	return err
 }
 
@@ -178,12 +192,25 @@ func (c *connection) startBatch(ctx context.Context, produce *pendingProduce, pe
 		return
 	}
 	pending.outcome, pending.receipts = make(chan error, 1), make([]event.Receipt, len(pending.appends))
+	pending.epochClaim = c.formatEpochClaim(pending)
 	for i := range pending.appends {
 		if err := c.startAppend(ctx, produce, pending, i); err != nil {
 			pending.recordFailure(err)
 			return
 		}
 	}
+}
+
+// formatEpochClaim lets the leader refuse an earlier epoch or an abandoned batch, which the request IDs of a split batch do not show.
+// After an unknown predecessor, the epoch makes it record the sequences, so that it stores no earlier batch later.
+func (c *connection) formatEpochClaim(pending *pendingBatch) string {
+	switch {
+	case !pending.plan.IsSplit && !pending.plan.FollowsUnknownBatch, !pending.run.IsIdempotent(), c.Store.GetFeatureLevel() < wire.FeatureLevel4:
+		return ""
+	case pending.plan.IsSplit && !pending.quirks.has(quirkRebuildsRetries):
+		return event.FormatKafkaBatchStart(pending.run.IDPrefix, int64(pending.plan.Sequences.First))
+	}
+	return pending.run.IDPrefix
 }
 
 // startAppend may wait for the windows. A producer with idempotence bounds its whole batches itself.
@@ -199,11 +226,7 @@ func (c *connection) startAppend(ctx context.Context, produce *pendingProduce, p
 		return err
 	}
 	position.SkipsConflict = pending.plan.IsSplit
-	// The leader refuses an earlier epoch, which these request IDs do not show.
-	// After a trimmed batch, the epoch makes it record the sequences, so that it stores no earlier batch later.
-	if (pending.plan.IsSplit || pending.plan.FollowsTrimmedBatch) && pending.run.IsIdempotent() && c.Store.GetFeatureLevel() >= wire.FeatureLevel4 {
-		request.After = pending.run.IDPrefix
-	}
+	request.After = cmp.Or(pending.epochClaim, request.After)
 	startTime, timeout := produce.received.arrivalTime, getAppendTimeout(c.unansweredBytes.Load(), produce.body.timeout)
 	if usesSplitWindow {
 		startTime = time.Now()
@@ -238,11 +261,17 @@ func (p *pendingBatch) recordResult(index int, receipt event.Receipt, err error)
 	case err == nil:
 		p.receipts[index] = receipt
 	case p.plan.IsSplit && errors.Is(err, problem.RequestIDConflict):
+	case problem.IsAbandonedBatch(err):
+		p.recordFailure(p.newFencedError())
+		return
 	default:
 		p.recordFailure(problem.ConvertForUser(err, problem.OutcomeUnknown))
 		return
 	}
 	if p.answeredCount.Add(1) == int64(len(p.receipts)) {
+		if p.denseLookups != nil && !p.plan.IsSplit {
+			p.denseLookup = p.denseLookups.startLookup(p, p.receipts)
+		}
 		p.outcome <- nil
 	}
 }

@@ -114,7 +114,7 @@ func (c *topologyCache) runCheck(address string, check *brokerCheck, done chan<-
 
 // removeForeignLocked also asks the foreign members again, and deletes the checks of addresses that gossip no longer lists.
 func (c *topologyCache) removeForeignLocked(now time.Time, members []service.Member) (remaining []service.Member) {
-	previous := c.checks
+	previous, remaining := c.checks, make([]service.Member, 0, len(members))
 	c.checks = map[string]*brokerCheck{}
 	for _, member := range members {
 		check := previous[member.Address]

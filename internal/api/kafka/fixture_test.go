@@ -56,7 +56,7 @@ func newConfig(log *servicetest.Log) Config {
 	for _, name := range []string{"scans", "payments"} {
 		_, _, _ = backend.CreateTopic(context.Background(), service.Topic{Name: name, PartitionCount: 3}) // The registry is in memory.
 	}
-	store := kafkastate.Store{State: servicetest.NewState(100), GetFeatureLevel: servicetest.GetMaxFeatureLevel}
+	store := kafkastate.NewStore(servicetest.NewState(100), servicetest.GetMaxFeatureLevel)
 	return Config{
 		Name: "gateway-1", Role: service.RoleGateway, Backend: backend, Store: store, Logger: slog.New(slog.DiscardHandler),
 		Consumers: NewConsumerTracker(service.RoleGateway), SharedKeys: new(SharedKeyDetector),

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,11 +53,23 @@ func TestDelayedMetadataResponseIsSentWithinTheProducersTimeout(t *testing.T) {
 
 func TestDelayedMetadataResponsePrecedesALaterResponse(t *testing.T) {
 	conn := dialNewServer(t, newConfig(servicetest.NewLog()))
-	_, err := conn.Write(append(conn.sendMetadataInBacklog(time.Minute), conn.encodeRequest(buildPlainRequest(-1, "a"))...))
+	// The end of the connection cancels a call to the leader, which a list of all topics would need.
+	_, err := conn.Write(append(conn.sendMetadataInBacklog(time.Minute, kmsg.MetadataRequestTopic{Topic: new("scans")}), conn.encodeRequest(buildPlainRequest(-1, "a"))...))
 	requireNoError(t, err)
 	requireNoError(t, conn.Conn.(*net.TCPConn).CloseWrite())
 	conn.readResponse(kmsg.Metadata)
 	conn.expectOffset(2)
+}
+
+// The backlog outlasts the later request, so only that request's response can release the delayed one.
+func TestLaterResponseInABacklogReleasesTheDelayedMetadataResponse(t *testing.T) {
+	conn := dialNewServer(t, newConfig(servicetest.NewLog()))
+	remainder := conn.sendMetadataInBacklog(time.Minute)
+	batch := conn.encodeRequest(buildPlainRequest(0, "a"))
+	_, err := conn.Write(slices.Concat(remainder, conn.encodeRequest(&kmsg.ApiVersionsRequest{}), batch[:len(batch)-1]))
+	requireNoError(t, err)
+	conn.readResponse(kmsg.Metadata)
+	conn.readResponse(kmsg.ApiVersions)
 }
 
 func TestMetadataResponseInABacklogWaitsOnlyForKnownTopics(t *testing.T) {

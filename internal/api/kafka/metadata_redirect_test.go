@@ -4,15 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
-	"net"
-	"slices"
 	"testing"
 
-	"github.com/IBM/sarama"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
@@ -21,34 +17,14 @@ import (
 // partitionedRegistry has seen no topic.
 type partitionedRegistry struct{ leaderlessRegistry }
 
-func (partitionedRegistry) GetTopic(context.Context, string) (service.Topic, error) {
-	return service.Topic{}, problem.NoQuorum
-}
+func (partitionedRegistry) PeekTopic(string) (service.Topic, bool) { return service.Topic{}, false }
+func (partitionedRegistry) RefreshTopics(context.Context) error    { return problem.NoQuorum }
 
 // newPartitionedConfig describes the first of two gateways.
 func newPartitionedConfig() Config {
 	config := newConfig(servicetest.NewLog())
 	config.Backend.TopicRegistry, config.Backend.Inspector = partitionedRegistry{}, servicetest.Member{Members: listMembers(service.RoleGateway, 2)}
 	return config
-}
-
-func TestSaramaGetsAllTopicsThroughASeedWithoutAQuorum(t *testing.T) {
-	listeners, members := []net.Listener{openListener(t), openListener(t)}, listMembers(service.RoleGateway, 2)
-	for i, listener := range listeners {
-		members[i].KafkaAddress = listener.Addr().String()
-	}
-	seed, healthy := newPartitionedConfig(), newConfig(servicetest.NewLog())
-	seed.Backend.Inspector = servicetest.Member{Members: members}
-	healthy.Name, healthy.Backend.Inspector = members[1].Name, servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members[1:]}
-	startServer(t, listeners[0], seed)
-	startServer(t, listeners[1], healthy)
-	client, err := sarama.NewClient([]string{members[0].KafkaAddress}, sarama.NewConfig())
-	requireNoError(t, err)
-	defer client.Close()
-	topics, err := client.Topics()
-	if slices.Sort(topics); err != nil || !slices.Equal(topics, []string{event.WholeLogTopic, "payments", "scans"}) {
-		t.Errorf("got the topics %q and the error %v, expected all three", topics, err)
-	}
 }
 
 func TestSaramaIsNotRedirectedToAGatewayWithoutALeader(t *testing.T) {

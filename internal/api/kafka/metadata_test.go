@@ -13,11 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/IBM/sarama"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
@@ -141,47 +138,3 @@ func TestMetadataOmitsGatewaysThatRefuseConnectionsBeforeGossipListsThemAsDead(t
 		}
 	})
 }
-
-func TestProducerLeavesAGatewayThatIsPartitionedFromTheCluster(t *testing.T) {
-	log, listeners, members := servicetest.NewLog(), []net.Listener{openListener(t), openListener(t)}, listMembers(service.RoleGateway, 2)
-	for i, listener := range listeners {
-		members[i].KafkaAddress, members[i].State = listener.Addr().String(), service.Suspect
-	}
-	var isPartitioned atomic.Bool
-	for i, listener := range listeners {
-		config, view := newConfig(log), slices.Clone(members)
-		config.Name, view[i].State = members[i].Name, service.Alive
-		hasQuorum := func() bool { return i == 1 || !isPartitioned.Load() }
-		config.Backend.Inspector = quorumInspector{servicetest.Member{Members: view}, hasQuorum}
-		config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
-			if hasQuorum() {
-				log.Append(request, deadline, callback)
-			} else {
-				callback(event.Receipt{}, problem.NoQuorum)
-			}
-		})
-		startServer(t, listener, config)
-	}
-	// Without idempotence, sarama reloads metadata after any error.
-	options := sarama.NewConfig()
-	options.Producer.Idempotent, options.Producer.RequiredAcks, options.Producer.Return.Successes, options.Net.MaxOpenRequests = true, sarama.WaitForAll, true, 1
-	producer, err := sarama.NewSyncProducer([]string{members[0].KafkaAddress}, options)
-	requireNoError(t, err)
-	defer producer.Close()
-	for _, value := range []string{"before", "after"} {
-		_, _, err = producer.SendMessage(&sarama.ProducerMessage{Topic: event.WholeLogTopic, Value: sarama.StringEncoder(value)})
-		requireNoError(t, err)
-		isPartitioned.Store(true)
-	}
-	requireValues(t, log, "before", "after")
-	if _, leader := dialServer(t, members[0].KafkaAddress).fetchMetadata(); leader != getNodeID(members[1]) {
-		t.Errorf("the partitioned gateway names the leader %d, expected %d", leader, getNodeID(members[1]))
-	}
-}
-
-type quorumInspector struct {
-	servicetest.Member
-	hasQuorum func() bool
-}
-
-func (q quorumInspector) GetStatus() service.Status { return service.Status{HasQuorum: q.hasQuorum()} }

@@ -14,8 +14,9 @@ type partitionRouter[Destination any] struct {
 }
 
 type topicRoute[Destination any] struct {
-	partitions event.PartitionSet
-	// destinations has an element for each of partitions.Indexes.
+	topic   service.Topic
+	indexes []event.Partition
+	// destinations has an element for each of indexes.
 	destinations []Destination
 }
 
@@ -25,11 +26,11 @@ func (r *partitionRouter[Destination]) addPartition(added partition, destination
 	}
 	route := r.routesByTopic[added.topic.Name]
 	if route == nil {
-		route = &topicRoute[Destination]{partitions: event.PartitionSet{Count: added.topic.PartitionCount}}
+		route = &topicRoute[Destination]{topic: added.topic}
 		r.routesByTopic[added.topic.Name] = route
 	}
-	position, _ := slices.BinarySearch(route.partitions.Indexes, added.index)
-	route.partitions.Indexes, route.destinations = slices.Insert(route.partitions.Indexes, position, added.index), slices.Insert(route.destinations, position, destination)
+	position, _ := slices.BinarySearch(route.indexes, added.index)
+	route.indexes, route.destinations = slices.Insert(route.indexes, position, added.index), slices.Insert(route.destinations, position, destination)
 }
 
 // routePage ends after the record for which deliver returns false. A record can have two
@@ -38,8 +39,8 @@ func (r *partitionRouter[Destination]) routePage(page service.Page, deliver func
 	var filter event.Filter
 	wholeLog := r.routesByTopic[event.WholeLogTopic]
 	if wholeLog == nil && len(r.routesByTopic) == 1 {
-		for name, route := range r.routesByTopic {
-			filter = event.Filter{Topic: name, Partitions: route.partitions}
+		for _, route := range r.routesByTopic {
+			filter = route.topic.GetFilter(route.indexes...)
 		}
 	}
 	for record, err := range page.IterateMatches(filter) {
@@ -47,8 +48,8 @@ func (r *partitionRouter[Destination]) routePage(page service.Page, deliver func
 			return err
 		}
 		needsMore := wholeLog == nil || deliver(wholeLog.destinations[0], record)
-		if route := r.routesByTopic[record.Topic]; route != nil && route != wholeLog {
-			if position, isRouted := slices.BinarySearch(route.partitions.Indexes, record.GetPartition(route.partitions.Count)); isRouted {
+		if route := r.routesByTopic[record.Topic]; route != nil && route != wholeLog && record.Offset >= route.topic.FirstOffset {
+			if position, isRouted := slices.BinarySearch(route.indexes, route.topic.GetPartition(record)); isRouted {
 				needsMore = deliver(route.destinations[position], record) && needsMore
 			}
 		}

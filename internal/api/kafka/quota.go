@@ -57,7 +57,7 @@ func (c *connection) waitForQuota(ctx context.Context, produce *pendingProduce) 
 	} else if err != nil {
 		charge.EventCount, charge.ByteCount = 0, 0
 	}
-	produce.filter.deadline = time.Now().Add(registryTimeout)
+	produce.filter.topics = c.newTopicLookup()
 	return charge, c.recordArrival(received)
 }
 

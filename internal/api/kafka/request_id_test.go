@@ -15,6 +15,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
@@ -106,6 +107,45 @@ func TestLargeBatchWithRequestIDsStaysWithinTheClientWindow(t *testing.T) {
 	conn.expectOffset(0)
 }
 
+// wrong-2042. The leader knows no sequences of such batches. kafkajs reuses sequences, so its retry closes none.
+func TestAbandonedBatchWithRequestIDsIsNotStoredBehindItsSuccessor(t *testing.T) {
+	for _, isKafkaJS := range []bool{false, true} {
+		config := newConfig(servicetest.NewLog())
+		paused, other := dialNewServer(t, config), dialNewServer(t, config)
+		if !isKafkaJS {
+			other.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: javaSoftwareName})
+		}
+		other.sendBatch(testBatch{sequence: 1}, "b=later").expectProduceError(kerr.NotEnoughReplicas)
+		other.sendBatch(testBatch{sequence: 1}, "b=later").expectOffset(0)
+		if paused.sendBatch(testBatch{}, "a=earlier"); isKafkaJS {
+			paused.expectOffset(1)
+		} else {
+			paused.expectProduceError(kerr.InvalidProducerEpoch)
+		}
+	}
+}
+
+// wrong-2101. The leader fences a record by the first sequence of its batch, which kafkajs may lower.
+func TestRecordWithRequestIDNamesTheStartOfItsBatch(t *testing.T) {
+	for _, isKafkaJS := range []bool{false, true} {
+		log, requests := servicetest.NewLog(), make(chan chain.Request, 2)
+		config := newConfig(log)
+		config.Backend.Appender = chainRecorder{log, requests}
+		conn := dialNewServer(t, config)
+		if !isKafkaJS {
+			conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: javaSoftwareName})
+		}
+		conn.sendBatch(testBatch{sequence: 5}, "a=first", "b=second").expectProduceError(kerr.NotEnoughReplicas)
+		conn.sendBatch(testBatch{sequence: 5}, "a=first", "b=second").expectOffset(0)
+		for range 2 {
+			after := (<-requests).Append.After
+			if start, isEpoch := event.ParseKafkaEpoch(after); !isEpoch || event.IsKafkaBatchStart(after) == isKafkaJS || !isKafkaJS && start.First != 5 {
+				t.Errorf("with isKafkaJS=%t, a record of the batch at sequence 5 has after %q", isKafkaJS, after)
+			}
+		}
+	}
+}
+
 // Each refusal takes one of a producer's retries, of which sarama has three.
 func TestNewConnectionContinuesAfterBatchesThatItsGatewayHasAcknowledged(t *testing.T) {
 	log := servicetest.NewLog()
@@ -148,7 +188,7 @@ func TestConsumerGetsTheRequestIDUnderAHeaderThatIsSafeToForward(t *testing.T) {
 	log := servicetest.NewLog()
 	conn := dialNewServer(t, newConfig(log))
 	conn.sendBatch(testBatch{topic: "scans", producerID: -1}, "id=a").expectOffset(0)
-	requested := []kmsg.FetchRequestTopic{{TopicID: getTopicID("scans"), Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: 1000}}}}
+	requested := []kmsg.FetchRequestTopic{{TopicID: hashTopicName("scans"), Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: 1000}}}}
 	fetched := conn.roundTrip(&kmsg.FetchRequest{MaxBytes: 1000, Topics: requested}).(*kmsg.FetchResponse).Topics[0].Partitions[0].RecordBatches
 	if !strings.Contains(string(fetched), "quorlog-origin-id\x04id") {
 		t.Fatalf("the batch is %q, expected the request ID in quorlog-origin-id", fetched)

@@ -1,5 +1,5 @@
 // Package kafkaapi serves the log to Kafka clients from a service.Backend. Each partition is a view of the log,
-// with the log's offsets. docs/kafka.md describes it for users.
+// with dense offsets or the log's. docs/kafka.md describes it for users.
 package kafkaapi
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/quorlog/quorlog/internal/api/metrics"
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/rawsocket"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
@@ -47,6 +48,8 @@ type server struct {
 	coordinator       *kafkagroup.Coordinator
 	partitionEnds     partitionEnds
 	idleCursors       idleCursorQueue
+	denseCache        denseCache
+	denseLookups      denseLookupQueue
 	metrics           *metrics.Kafka
 	refusalLog        refusalLog
 	pauses            pauseDetector
@@ -58,7 +61,7 @@ type server struct {
 	bypassVerdicts    *lru.Cache[routingKey, bypassVerdict]
 	// storedEnds has, by kafkaproducer.Identity.IDPrefix, the StoredEnd of the last split batch that any connection has acknowledged.
 	storedEnds *lru.Cache[string, kafkastate.Sequence]
-	// comparisonMemory covers the reads of compareResends. It is apart from ClientMemory, which the batches that wait for those reads can fill.
+	// comparisonMemory covers the reads of compareResends and inspectBatch. It is apart from ClientMemory, which the batches that wait for those reads can fill.
 	comparisonMemory *budget.Budget
 	// bulkWindow makes the connections with a backlog wait, before the append path refuses them for lack of memory.
 	bulkWindow window
@@ -75,6 +78,8 @@ func newServer(config Config) *server {
 	s.Losses, s.SharedKeys = cmp.Or(s.Losses, new(LossReport)), cmp.Or(s.SharedKeys, new(SharedKeyDetector))
 	s.refusalLog.logger, s.refusalLog.byKind = config.Logger, map[[2]string]*refusalLogState{}
 	s.partitionEnds.finder, s.idleCursors = config.Backend.PartitionEndFinder, newIdleCursorQueue()
+	s.partitionEnds.view = config.Backend.TopicRegistry
+	s.denseLookups.finder, s.denseCache = config.Backend.DenseOffsetFinder, newDenseCache()
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{
 		Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned, Logger: config.Logger,
 	})
@@ -114,7 +119,7 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) {
 			defer descriptor.Release()
 			s.Backend.KafkaConnections.RecordAccept()
 			defer s.Backend.KafkaConnections.RecordClose()
-			s.Logger.Debug("closed a Kafka connection", "client", socket.RemoteAddr(), "error", s.serveConnection(ctx, socket))
+			s.Logger.Debug("closed a Kafka connection", "client", socket.RemoteAddr(), "error", s.serveConnection(ctx, rawsocket.WrapConn(socket)))
 		})
 	}
 }

@@ -27,6 +27,7 @@ type topology struct{ gateways, followers, coordinators, unreachableGateways, un
 
 // selectAddressOwners keeps one member for each Kafka address; see getNodeID. It prefers one that is alive, and then a gateway.
 func selectAddressOwners(members []service.Member) (owners []service.Member) {
+	owners = make([]service.Member, 0, len(members))
 	indexByAddress := make(map[string]int, len(members))
 	for _, member := range members {
 		if index, exists := indexByAddress[member.KafkaAddress]; !exists {
@@ -50,6 +51,7 @@ func getAddressPriority(member service.Member) (priority int) {
 
 func newTopology(members []service.Member) (built topology) {
 	var slowGateways, drainingGateways []broker
+	built.gateways = make([]broker, 0, len(members))
 	for _, member := range selectAddressOwners(members) {
 		host, portText, _ := net.SplitHostPort(member.KafkaAddress)
 		port, err := strconv.ParseUint(portText, 10, 16)

@@ -1,12 +1,20 @@
 package kafkaapi
 
 import (
+	"fmt"
 	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 )
+
+// errSharedVersionedBatch lacks the code of a version conflict, because an earlier attempt of any of the records may be stored, now or later.
+// Its code is the only one that states no outcome and that clients do not retry. A retry would be the same batch.
+var errSharedVersionedBatch = fmt.Errorf("records with the header %s cannot share a batch, and an earlier attempt of each may be stored; "+
+	"send each again with its request ID, and wait for its result before sending the next: %w", kafkarecord.ExpectedVersionHeader, kerr.UnknownServerError)
 
 // checkVersionedBatch refuses a batch with expected versions if a version conflict could fail records that are stored.
 // A response has one error code for the whole batch. The batch's appends must be valid.
@@ -23,7 +31,7 @@ func (p *pendingBatch) checkVersionedBatch() error {
 		reason = "need the header " + kafkarecord.RequestIDHeader + "; set it, and wait for each record's result before sending the next"
 	case len(p.appends) > 1:
 		// The appends before a conflict would be stored.
-		reason = "cannot share a batch; send each again with its request ID, and wait for its result before sending the next"
+		return errSharedVersionedBatch
 	default:
 		return nil
 	}

@@ -1,6 +1,7 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 
@@ -17,11 +18,12 @@ func TestVersionedBatchIsRefusedIfAConflictCouldFailStoredRecords(t *testing.T) 
 		isKafkaJS      bool
 		records        []string
 		expectedRemedy string
+		expectedError  *kerr.Error
 	}{
 		"no idempotence":            {producerID: -1, records: []string{"a"}, expectedRemedy: "enable.idempotence"},
 		"only a request ID":         {producerID: -1, records: []string{"id=a"}, expectedRemedy: "enable.idempotence"},
-		"two request IDs":           {records: []string{"first=a", "second=b"}, expectedRemedy: "cannot share a batch"},
-		"one of two has an ID":      {records: []string{"a", "second=b"}, expectedRemedy: "cannot share a batch"},
+		"two request IDs":           {records: []string{"first=a", "second=b"}, expectedRemedy: "cannot share a batch", expectedError: kerr.UnknownServerError},
+		"one of two has an ID":      {records: []string{"a", "second=b"}, expectedRemedy: "cannot share a batch", expectedError: kerr.UnknownServerError},
 		"kafkajs":                   {isKafkaJS: true, records: []string{"a"}, expectedRemedy: kafkarecord.RequestIDHeader},
 		"kafkajs with a request ID": {isKafkaJS: true, records: []string{"id=a"}},
 		"only idempotence":          {records: []string{"a"}, expectedRemedy: kafkarecord.RequestIDHeader},
@@ -39,7 +41,7 @@ func TestVersionedBatchIsRefusedIfAConflictCouldFailStoredRecords(t *testing.T) 
 				return
 			}
 			result := conn.readResponse(kmsg.Produce).(*kmsg.ProduceResponse).Topics[0].Partitions[0]
-			if requireCode(t, result.ErrorCode, kerr.InvalidRecord); !strings.Contains(*result.ErrorMessage, test.expectedRemedy) {
+			if requireCode(t, result.ErrorCode, cmp.Or(test.expectedError, kerr.InvalidRecord)); !strings.Contains(*result.ErrorMessage, test.expectedRemedy) {
 				t.Errorf("the message is %q, expected it to contain %q", *result.ErrorMessage, test.expectedRemedy)
 			}
 			requireValues(t, log)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/memory/recycle"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
@@ -46,6 +45,7 @@ var appendGroups = sync.Pool{New: func() any { return new(appendGroup) }}
 
 // collectAppend answers an invalid append, and leaves a valid one to submitAppends.
 func (c *connection) collectAppend(frame transport.Frame) {
+	memory := c.conn.RetainFrame(&frame)
 	request, err := clientproto.DecodeRequest(frame)
 	if err == nil && c.collected == nil {
 		// The timeout includes authorization, which takes up to auth.StartupTimeout in a new process.
@@ -64,9 +64,9 @@ func (c *connection) collectAppend(frame transport.Frame) {
 		return
 	}
 	request.Append.ConnectionID = c.id
-	var memory *recycle.Buffer
-	if !chain.DetachIfDependent(&request.Append, request.ChainPosition) {
-		memory = c.conn.RetainFrame()
+	if chain.DetachIfDependent(&request.Append, request.ChainPosition) {
+		memory.Release()
+		memory = nil
 	}
 	group := c.collected
 	group.requests = append(group.requests, chain.Request{

@@ -24,6 +24,7 @@ var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
 	clientproto.KindStartWriter:    auth.ScopeAppend,
 	clientproto.KindDeleteWriter:   auth.ScopeAppend,
 	clientproto.KindListWriters:    auth.ScopeAppend,
+	clientproto.KindReadAudit:      auth.ScopeAudit,
 	clientproto.KindGetTopic:       auth.ScopeAny,
 	clientproto.KindListTopics:     auth.ScopeAny,
 	clientproto.KindListSettings:   auth.ScopeAny,
@@ -72,6 +73,9 @@ func removeForbiddenLogPositionAppend(selection *event.Selection, grant *auth.Gr
 // findPermittedRequest confirms an offset that the client already knows without checking the token's
 // limits. Each producer asks for that on a new connection, and must not wait for a read of the log.
 func (r *queryRunner) findPermittedRequest(ctx context.Context, request *clientproto.Request) (event.Receipt, error) {
+	if request.ExpectedOffset != nil && request.RequestID == substituteRequestID {
+		return confirmSubstituteAppend(*request.ExpectedOffset, r.server.backend.GetStartOffset())
+	}
 	if request.ExpectedOffset != nil {
 		receipt, err := service.FindRequestAt(ctx, r.server.backend.RequestFinder, request.RequestID, *request.ExpectedOffset)
 		if err != nil || receipt.Offset == *request.ExpectedOffset {

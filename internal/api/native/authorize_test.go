@@ -44,16 +44,20 @@ func TestTimeoutIncludesTheWaitForRevocations(t *testing.T) {
 		{Kind: clientproto.KindAppend, ID: 1, Append: servicetest.NewAppend(t, "a", nil)},
 		{Kind: clientproto.KindRead, ID: 1, Read: service.ReadRequest{Limit: 1}},
 	} {
+		skipIfPaused := servicetest.WatchPauses(t)
 		recorder, backend := timeoutRecorder{timeouts: make(chan time.Duration, 1)}, servicetest.NewLog().NewBackend()
 		backend.Appender, backend.Reader = recorder, recorder
 		authenticator := auth.NewAuthenticator(member.ListTokenKeys())
 		authenticator.AddRevocations(nil)
 		_, address := startServerAs(t, backend, &transport.Identity{Name: "gateway-1", Security: transport.Security{Member: member, Authenticator: authenticator}})
 		conn := dialServerAs(t, address, &transport.Identity{Security: transport.Security{Client: admin}})
-		time.AfterFunc(confirmationDelay, func() { authenticator.RenewLease(auth.Lease{StartTime: time.Now(), Duration: time.Hour}) })
 		conn.sendRequest(request)
+		time.Sleep(confirmationDelay)
+		authenticator.RenewLease(auth.Lease{StartTime: time.Now(), Duration: time.Hour})
+		skipIfPaused()
 		conn.expectReply(1, nil)
 		if timeout, limit := <-recorder.timeouts, service.DefaultTimeout-confirmationDelay/2; timeout <= 0 || timeout > limit {
+			skipIfPaused()
 			t.Errorf("the backend's timeout for request kind %d is %s, expected a positive one of at most %s", request.Kind, timeout, limit)
 		}
 	}

@@ -65,12 +65,14 @@ func (r *queryRunner) startQuery(request clientproto.Request) {
 		serve = r.serveClusterCommand
 	case clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		group, serve = &r.finds, r.serveCursorRequest
-	case clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics:
+	case clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics, clientproto.KindDeleteTopic, clientproto.KindAddPartitions:
 		group, serve = &r.finds, r.serveTopicRequest
 	case clientproto.KindListSettings, clientproto.KindSetSetting:
 		group, serve = &r.finds, r.serveSettingRequest
 	case clientproto.KindStartWriter, clientproto.KindDeleteWriter, clientproto.KindListWriters:
 		group, serve = &r.finds, r.serveWriterRequest
+	case clientproto.KindReadAudit:
+		group, serve = &r.finds, r.serveAuditPage
 	case clientproto.KindFind:
 		group, serve = &r.finds, r.serveFind
 	}
@@ -106,7 +108,7 @@ func (r *queryRunner) serveAttestation(request *clientproto.Request) error {
 	if err := r.conn.Grant().AuthorizeAttestation(); err != nil {
 		return err
 	}
-	if err := r.server.backend.Attest(request.Attestation); err != nil {
+	if err := r.server.backend.Attest(r.ctx, request.Attestation); err != nil {
 		return problem.Convert(err, problem.InvalidRequest)
 	}
 	r.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: request.ID})
@@ -180,6 +182,9 @@ func (r *queryRunner) sendPage(id clientproto.CorrelationID, page service.Page) 
 	removeForbiddenLogPositionAppend(page.Selection, r.conn.Grant())
 	if page.Selection != nil && r.conn.Version() < wire.Version4 {
 		page.Selection = page.Selection.OmitVersions()
+	}
+	if page.Selection != nil && r.conn.Version() == wire.Version3 && r.conn.Grant().HasTopicLimit() {
+		addSubstituteAppend(page.Selection)
 	}
 	r.sendReply(&clientproto.Reply{Kind: clientproto.KindPage, ID: id, Page: page})
 	for unsentBytes := page.CountBytes(); ; {

@@ -158,14 +158,20 @@ type endlessReader struct {
 	ended     chan struct{}
 }
 
-func (r *endlessReader) Tail(ctx context.Context, _ event.Offset, deliver func(service.Page) error) error {
-	defer close(r.ended)
+func (r *endlessReader) OpenTail(ctx context.Context, _ event.Offset) service.Tail {
 	page, err := r.Read(ctx, service.ReadRequest{Limit: 1})
-	for ; err == nil; err = deliver(page) {
+	return endlessTail{ended: r.ended, TailFunc: func() (service.Page, error) {
 		r.pageCount.Add(1)
-	}
-	return err
+		return page, err
+	}}
 }
+
+type endlessTail struct {
+	servicetest.TailFunc
+	ended chan struct{}
+}
+
+func (t endlessTail) Close() { close(t.ended) }
 
 func TestClientThatNeverReadsStallsOnlyItsOwnTail(t *testing.T) {
 	backend := servicetest.FillLog(t, 1, 1, event.MaxEventBytes).NewBackend()

@@ -43,6 +43,9 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 	}
 	now := clock.Now()
 	delay := c.delayMeter.measureDelay(header.SendTime, now)
+	if delay > maxQueueDelay {
+		c.conn.CopyNextFrames() // This append may be served while the others of its read are refused.
+	}
 	if isOnlyFrame && delay > max(maxQueueDelay, header.Timeout/2) && !c.server.cpu.IsSaturated(now) {
 		// No queue explains this delay, so the client's clock has stopped, as it does in a suspended
 		// machine. Without the reset, the client's bursts would be refused for up to two transitWindows.

@@ -2,9 +2,11 @@ package nativeapi
 
 import (
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -53,6 +55,44 @@ func expectRefusalsOfFlood(t *testing.T, eventBytes int) {
 	}
 	conn.sendAppend(floodCount)
 	conn.expectReply(floodCount, nil)
+}
+
+func TestLateAppendKeepsNoOtherAppendOfItsReadInMemory(t *testing.T) {
+	const appendCount = 100
+	payloads := make(chan []byte, appendCount)
+	backend := servicetest.NewLog().NewBackend()
+	backend.Appender = servicetest.AppenderFunc(func(request event.Append, _ time.Time, callback service.AppendCallback) {
+		payloads <- request.Payload
+		callback(event.Receipt{Count: 1}, nil)
+	})
+	_, address := startServer(t, backend)
+	conn := dialServer(t, address)
+	for id := range clientproto.CorrelationID(appendCount) {
+		request := clientproto.Request{Kind: clientproto.KindAppend, ID: id, Timeout: time.Minute, SendTime: clock.Now(), Append: servicetest.NewAppend(t, "a", make([]byte, 100))}
+		if id == 0 {
+			request.SendTime = request.SendTime.Add(10 * time.Second) // All others are late by comparison.
+		}
+		if err := conn.Queue(request.Kind, request.Encode(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	conn.Flush()
+	var retained []byte
+	var neighbor weak.Pointer[byte]
+	for id := range clientproto.CorrelationID(appendCount) {
+		conn.expectReply(id, nil)
+		if payload := <-payloads; id == 1 {
+			retained = payload
+		} else if id == 2 {
+			neighbor = weak.Make(&payload[0])
+		}
+	}
+	for deadline := time.Now().Add(time.Minute); neighbor.Value() != nil; runtime.GC() {
+		if time.Now().After(deadline) {
+			t.Fatal("the payload of append 1 keeps that of append 2 in memory")
+		}
+	}
+	runtime.KeepAlive(retained)
 }
 
 func TestQueueDelayIgnoresTheClientsClockOffset(t *testing.T) {

@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
+
+// substituteRequestID has the only reserved prefix, so no append has it.
+const substituteRequestID = event.KafkaIDPrefix + "position"
 
 func (r *queryRunner) serveTrim(request *clientproto.Request) error {
 	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout)
@@ -28,4 +32,20 @@ func (r *queryRunner) convertHistoryCheckError(read service.ReadRequest, err err
 		return problem.NewArchiveFailure(err.Error())
 	}
 	return err
+}
+
+// addSubstituteAppend names a last append for a selection that has none. A client of wire version 3 continues after
+// convertHistoryCheckError only if it knows such an append, and the server confirms that.
+func addSubstituteAppend(selection *event.Selection) {
+	if endOffset := selection.LogPosition.EndOffset; endOffset > 0 && selection.LogPositionAppend.RequestID == "" {
+		selection.LogPositionAppend = event.LogPositionAppend{RequestID: substituteRequestID, Offset: endOffset - 1}
+	}
+}
+
+// confirmSubstituteAppend succeeds only below startOffset. The substitute is no evidence for a batch that the archive may show later.
+func confirmSubstituteAppend(offset, startOffset event.Offset) (event.Receipt, error) {
+	if offset >= startOffset {
+		return event.Receipt{}, problem.NewArchiveFailure("the client's last batch could not be compared")
+	}
+	return event.Receipt{Offset: offset}, nil
 }

@@ -60,8 +60,8 @@ func (r copyingReader) Read(ctx context.Context, request service.ReadRequest) (s
 	return copyPage(page), err
 }
 
-func (r copyingReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	return r.Reader.Tail(ctx, from, func(page service.Page) error { return deliver(copyPage(page)) })
+func (r copyingReader) OpenTail(ctx context.Context, from event.Offset) service.Tail {
+	return service.TransformPages(r.Reader.OpenTail(ctx, from), func(page service.Page) (service.Page, error) { return copyPage(page), nil })
 }
 
 func copyPage(page service.Page) service.Page {
@@ -87,7 +87,7 @@ func runServer() {
 	backend.Reader = copyingReader{backend.Reader}
 	_ = identity.AdoptClusterID(event.ClusterID{1})
 	go func() { _ = httpapi.Serve(ctx, httpListener, backend, nil, logger) }()
-	store := kafkastate.Store{State: servicetest.NewState(10), GetFeatureLevel: servicetest.GetMaxFeatureLevel}
+	store := kafkastate.NewStore(servicetest.NewState(10), servicetest.GetMaxFeatureLevel)
 	go kafkaapi.Serve(ctx, kafkaListener, kafkaapi.Config{Role: service.RoleFollower, Backend: backend, Store: store, Logger: logger, Registry: metrics.NewRegistry()})
 	go transport.Serve(ctx, nativeListener, identity, transport.Handlers{
 		transport.ChannelClient: nativeapi.NewServer(backend, logger).ServeConn,

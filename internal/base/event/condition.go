@@ -11,7 +11,7 @@ import (
 )
 
 // Fence names an epoch of a writer. The zero value is no fence.
-type Fence struct {
+type Fence = struct {
 	Name  string `json:"name"`
 	Epoch uint64 `json:"epoch"`
 }
@@ -28,7 +28,7 @@ func (id ClusterID) GetWriterEpoch(index Index) uint64 {
 }
 
 // CursorMove changes the next offset of the cursor with Name. The zero value is no move.
-type CursorMove struct {
+type CursorMove = struct {
 	Name     string
 	From, To Offset
 }

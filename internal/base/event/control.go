@@ -46,6 +46,8 @@ type StateWrite struct {
 	Value []byte
 	// Condition may name any key.
 	Condition StateCondition
+	// Audit may be nil. It needs feature level 4.
+	Audit *AuditNote
 }
 
 // ControlRecord is a StateWrite in the log. It takes no offset.
@@ -54,19 +56,38 @@ type ControlRecord struct {
 	StateWrite
 }
 
+// The flags of an encoded ControlRecord.
+const (
+	recordHasValue uint8 = 1 << iota
+	recordHasAuditNote
+)
+
 // Size returns an upper bound on the length of the encoded record.
-func (r ControlRecord) Size() int { return len(r.Key) + len(r.Value) + len(r.Condition.Key) + 48 }
+func (r ControlRecord) Size() int {
+	byteCount := len(r.Key) + len(r.Value) + len(r.Condition.Key) + 48
+	if r.Audit != nil {
+		byteCount += r.Audit.Size()
+	}
+	return byteCount
+}
 
 // Encode writes:
 //
-//	ticket | key bytes | condition key bytes | condition version uvarint | has value bool | [value bytes]
+//	ticket | key bytes | condition key bytes | condition version uvarint | flags u8 | [value bytes] | [AuditNote]
 func (r ControlRecord) Encode(encoder *wire.Encoder) {
 	r.Ticket.Encode(encoder)
 	encoder.PutString(r.Key)
 	encoder.PutString(r.Condition.Key)
 	encoder.PutUvarint(uint64(r.Condition.Version))
-	if encoder.PutBool(r.Value != nil); r.Value != nil {
+	flagsIndex := len(encoder.Buffer)
+	encoder.PutUint8(0)
+	if r.Value != nil {
+		encoder.Buffer[flagsIndex] |= recordHasValue
 		encoder.PutBytes(r.Value)
+	}
+	if r.Audit != nil {
+		encoder.Buffer[flagsIndex] |= recordHasAuditNote
+		r.Audit.Encode(encoder)
 	}
 }
 
@@ -75,8 +96,15 @@ func DecodeControlRecord(decoder *wire.Decoder) ControlRecord {
 	record := ControlRecord{Ticket: DecodeIdempotencyToken(decoder)}
 	record.Key = decoder.ReadString()
 	record.Condition = StateCondition{Key: decoder.ReadString(), Version: Index(decoder.ReadUvarint())}
-	if decoder.ReadBool() {
+	flags := decoder.ReadUint8()
+	if flags > recordHasValue|recordHasAuditNote {
+		decoder.Failf("a control record has the flags %#x", flags)
+	}
+	if flags&recordHasValue != 0 {
 		record.Value = decoder.ReadBytes()
+	}
+	if flags&recordHasAuditNote != 0 {
+		record.Audit = DecodeAuditNote(decoder)
 	}
 	return record
 }

@@ -3,7 +3,7 @@ package event
 import "github.com/quorlog/quorlog/internal/base/wire"
 
 // Header is one named value of an event. Names may repeat.
-type Header struct {
+type Header = struct {
 	Name  string
 	Value []byte
 	// IsValueNull distinguishes a null Value from an empty one. It is ignored unless Value is empty.
@@ -44,7 +44,7 @@ type Record struct {
 
 // AppendPosition is the index of an event among the Count events of its append. It is zero for an append
 // of one event, and in a filtered page from a member of a wire version below 3.
-type AppendPosition struct{ Index, Count uint32 }
+type AppendPosition = struct{ Index, Count uint32 }
 
 func newAppendPosition(index Offset, count int) AppendPosition {
 	if count == 1 {
@@ -82,7 +82,7 @@ func (e Event) Size() int {
 		size += maxProducerTimeBytes
 	}
 	for _, header := range e.Headers {
-		size += header.getSize()
+		size += getHeaderSize(&header)
 	}
 	return size
 }
@@ -92,7 +92,7 @@ func (e *Event) getFlags() (flags uint8) {
 		flags |= flagKey
 	}
 	for i := range e.Headers {
-		if flags |= flagHeaders; e.Headers[i].hasNullValue() {
+		if flags |= flagHeaders; hasNullValue(&e.Headers[i]) {
 			flags |= flagNullHeaderValue
 		}
 	}
@@ -105,9 +105,9 @@ func (e *Event) getFlags() (flags uint8) {
 	return flags
 }
 
-func (h *Header) getSize() int { return len(h.Name) + len(h.Value) + HeaderOverheadBytes }
+func getHeaderSize(h *Header) int { return len(h.Name) + len(h.Value) + HeaderOverheadBytes }
 
-func (h *Header) hasNullValue() bool { return h.IsValueNull && len(h.Value) == 0 }
+func hasNullValue(h *Header) bool { return h.IsValueNull && len(h.Value) == 0 }
 
 func (e *Event) encode(encoder *wire.Encoder) {
 	flags := e.getFlags()
@@ -123,9 +123,9 @@ func (e *Event) encode(encoder *wire.Encoder) {
 		for _, header := range e.Headers {
 			encoder.PutString(header.Name)
 			if flags&flagNullHeaderValue != 0 {
-				encoder.PutBool(header.hasNullValue())
+				encoder.PutBool(hasNullValue(&header))
 			}
-			if !header.hasNullValue() {
+			if !hasNullValue(&header) {
 				encoder.PutBytes(header.Value)
 			}
 		}

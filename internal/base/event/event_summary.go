@@ -136,7 +136,7 @@ func newMatcher(filter Filter) (result matcher) {
 
 func (m *matcher) excludesSummary(summary *eventSummary) bool {
 	return summary.signature&m.signature != m.signature || summary.keyHead.first&m.keyMask.first != m.keyHead.first ||
-		summary.keyHead.second&m.keyMask.second != m.keyHead.second || !m.Partitions.containsHash(summary.partitionHash)
+		summary.keyHead.second&m.keyMask.second != m.keyHead.second || !containsPartitionHash(m.Partitions, summary.partitionHash)
 }
 
 // yieldMatches is yieldViews for the events that match. Summaries only rule events out; Filter.Matches decides.

@@ -28,17 +28,20 @@ type Filter struct {
 }
 
 // PartitionSet is some of Count partitions. Each event is in exactly one of the Count.
-type PartitionSet struct {
+type PartitionSet = struct {
 	Count int
 	// Indexes are from 0 to Count-1.
 	Indexes []Partition
 }
 
-// IsZero reports whether the set is no condition.
-func (s PartitionSet) IsZero() bool { return s.Count == 0 && len(s.Indexes) == 0 }
+// HasPartitions reports whether Partitions is a condition.
+func (f Filter) HasPartitions() bool {
+	return f.Partitions.Count != 0 || len(f.Partitions.Indexes) != 0
+}
 
-func (s PartitionSet) validate() error {
-	if s.IsZero() {
+func (f Filter) validatePartitions() error {
+	s := f.Partitions
+	if !f.HasPartitions() {
 		return nil
 	}
 	if s.Count < 1 || s.Count > MaxPartitionCount {
@@ -55,7 +58,7 @@ func (s PartitionSet) validate() error {
 	return nil
 }
 
-func (s PartitionSet) containsHash(partitionHash uint32) bool {
+func containsPartitionHash(s PartitionSet, partitionHash uint32) bool {
 	return s.Count == 0 || slices.Contains(s.Indexes, Partition(partitionHash%uint32(s.Count)))
 }
 
@@ -70,7 +73,7 @@ func (f Filter) Validate() error {
 			return err
 		}
 	}
-	return f.Partitions.validate()
+	return f.validatePartitions()
 }
 
 // HasTopic reports whether Topic is a condition.
@@ -78,7 +81,7 @@ func (f Filter) HasTopic() bool { return f.Topic != "" && f.Topic != WholeLogTop
 
 // IsZero reports whether the filter has no condition.
 func (f Filter) IsZero() bool {
-	return len(f.KeyPrefix) == 0 && len(f.Headers) == 0 && f.Key == nil && !f.HasTopic() && f.Partitions.IsZero()
+	return len(f.KeyPrefix) == 0 && len(f.Headers) == 0 && f.Key == nil && !f.HasTopic() && !f.HasPartitions()
 }
 
 // Matches compares keys, topics, names and values byte for byte.
@@ -92,7 +95,7 @@ func (f Filter) Matches(candidate *RecordView) bool {
 			return false
 		}
 	}
-	return f.Partitions.IsZero() || f.Partitions.containsHash(candidate.GetPartitionHash())
+	return !f.HasPartitions() || containsPartitionHash(f.Partitions, candidate.GetPartitionHash())
 }
 
 func hasMatchingHeader(candidate *RecordView, required Header) bool {

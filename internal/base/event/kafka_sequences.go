@@ -62,14 +62,37 @@ func ParseKafkaSequences[Text string | []byte](requestID Text, eventCount int) (
 	return sequences, isValid && err == nil
 }
 
-// ParseKafkaEpoch accepts such a request ID without its LAST_SEQUENCE, and returns the empty range at the start of that epoch.
+// kafkaBatchStartSuffix follows the sequence of FormatKafkaBatchStart, which thus is no batch's request ID.
+const kafkaBatchStartSuffix = "+"
+
+// FormatKafkaBatchStart adds the first sequence of a record's batch to epoch, which ParseKafkaEpoch accepts.
+func FormatKafkaBatchStart(epoch string, firstSequence int64) string {
+	return epoch + strconv.FormatInt(firstSequence, 10) + kafkaBatchStartSuffix
+}
+
+// IsKafkaBatchStart takes a text that ParseKafkaEpoch accepts, and reports whether FormatKafkaBatchStart has returned it.
+func IsKafkaBatchStart(after string) bool { return strings.HasSuffix(after, kafkaBatchStartSuffix) }
+
+// ParseKafkaEpoch accepts such a request ID without its LAST_SEQUENCE, and returns the empty range at the start of that epoch, or at the sequence of FormatKafkaBatchStart.
 // From feature level 4 it is the Append.After of a record whose own request ID names no producer. It then names no predecessor.
 func ParseKafkaEpoch(after string) (_ KafkaSequences, isEpoch bool) {
 	fields, hasPrefix := strings.CutPrefix(after, KafkaBatchIDPrefix)
-	if !hasPrefix || !strings.HasSuffix(fields, "/") {
+	separatorIndex := strings.LastIndexByte(fields, '/')
+	if !hasPrefix || separatorIndex < 0 {
 		return KafkaSequences{}, false
 	}
-	return parseKafkaProducer(fields[:len(fields)-1])
+	digits, isBatchStart := strings.CutSuffix(fields[separatorIndex+1:], kafkaBatchStartSuffix)
+	if !isBatchStart && digits != "" {
+		return KafkaSequences{}, false
+	}
+	sequences, isValid := parseKafkaProducer(fields[:separatorIndex])
+	if !isBatchStart {
+		return sequences, isValid
+	}
+	first, err := strconv.ParseUint(digits, 10, kafkaSequenceBits-1)
+	sequences.First += int64(first)
+	sequences.End = sequences.First
+	return sequences, isValid && err == nil
 }
 
 // GetKafkaProducerName returns PRODUCER_ID[/TOPIC_HASH-PARTITION] of a text that ParseKafkaSequences or ParseKafkaEpoch accepts.

@@ -16,6 +16,24 @@ func TestKafkaSequencesOfALaterEpochFenceThoseOfAnEarlierOne(t *testing.T) {
 	}
 }
 
+func TestKafkaBatchStartIsAnEpochWithASequence(t *testing.T) {
+	for _, epoch := range []string{KafkaBatchIDPrefix + "7/2/", KafkaBatchIDPrefix + "7/2/5ca1-3/"} {
+		after := FormatKafkaBatchStart(epoch, 10)
+		batch, _ := ParseKafkaSequences(epoch+"12", 3)
+		if parsed, isEpoch := ParseKafkaEpoch(after); !isEpoch || parsed != (KafkaSequences{batch.ProducerKey, batch.First, batch.First}) {
+			t.Errorf("%q gives %+v and %t, expected the start of %+v", after, parsed, isEpoch, batch)
+		}
+		if !IsKafkaBatchStart(after) || IsKafkaBatchStart(epoch) || GetKafkaProducerName(after) != GetKafkaProducerName(epoch) {
+			t.Errorf("%q must differ from %q only in its sequence", after, epoch)
+		}
+		for _, suffix := range []string{"12", "+", "-1+", "x+"} {
+			if parsed, isEpoch := ParseKafkaEpoch(epoch + suffix); isEpoch {
+				t.Errorf("%q gives %+v, expected no epoch", epoch+suffix, parsed)
+			}
+		}
+	}
+}
+
 func TestOnlyWholeIdempotentKafkaBatchesHaveSequences(t *testing.T) {
 	keys := map[uint64]bool{}
 	for _, fields := range []string{"7/0/12", "8/0/12", "7/0/5ca1-3/12", "7/0/5ca1-4/12"} {

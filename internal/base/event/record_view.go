@@ -62,16 +62,17 @@ func (v *RecordView) decodeRecord() Record {
 // DecodeRecords converts views, which come from this package, to records with Headers.
 func DecodeRecords(views iter.Seq2[*RecordView, error]) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		var previous Record
+		var previous struct{ requestID, topic, writer string }
 		for view, err := range views {
 			if err != nil {
 				yield(Record{}, err)
 				return
 			}
 			record := view.decodeRecord()
-			record.RequestID = cloneIfChanged(previous.RequestID, view.RequestID)
-			record.Topic, record.Writer = cloneIfChanged(previous.Topic, view.Topic), cloneIfChanged(previous.Writer, view.Writer)
-			if previous = record; !yield(record, nil) {
+			record.RequestID = cloneIfChanged(previous.requestID, view.RequestID)
+			record.Topic, record.Writer = cloneIfChanged(previous.topic, view.Topic), cloneIfChanged(previous.writer, view.Writer)
+			previous.requestID, previous.topic, previous.writer = record.RequestID, record.Topic, record.Writer
+			if !yield(record, nil) {
 				return
 			}
 		}
@@ -130,7 +131,7 @@ func (v *RecordView) scanHeaders(decoder *wire.Decoder) {
 	hasNullValue := false
 	for range headerCount {
 		header := readHeader(decoder, v.hasNullValue)
-		v.headerBytes, hasNullValue = v.headerBytes+header.getSize(), hasNullValue || header.IsValueNull
+		v.headerBytes, hasNullValue = v.headerBytes+getHeaderSize(&header), hasNullValue || header.IsValueNull
 	}
 	if v.hasNullValue && !hasNullValue {
 		decoder.Failf("event has the null header value flag and no such value")

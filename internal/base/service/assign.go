@@ -7,7 +7,7 @@ import (
 )
 
 // AssignRequest gives a voter slot to the process at Address. An empty Address, Name or Zone keeps the slot's.
-type AssignRequest struct {
+type AssignRequest = struct {
 	Slot int `json:"slot"`
 	// IfGeneration is the slot's generation when the operator decided, so that a delayed request cannot undo a later one.
 	IfGeneration uint32 `json:"if_generation"`
@@ -32,7 +32,7 @@ const (
 )
 
 // AssignProgress answers an AssignRequest.
-type AssignProgress struct {
+type AssignProgress = struct {
 	State AssignState `json:"state"`
 	// Detail describes State to an operator.
 	Detail string `json:"detail"`

@@ -26,7 +26,7 @@ func (id *DirectoryID) UnmarshalText(text []byte) error {
 }
 
 // VoterAssignment names the owner of one of the cluster's voter slots.
-type VoterAssignment struct {
+type VoterAssignment = struct {
 	// Generation rises with every change of the owner's directory or address.
 	Generation uint32 `json:"generation"`
 	// Version is the index of the batch with the slot's latest record, or 0. It orders changes of Name and Zone within a generation.
@@ -39,13 +39,15 @@ type VoterAssignment struct {
 	Zone    string `json:"zone,omitempty"`
 }
 
-// GetEndpoint returns the name and address of the slot's owner.
-func (a VoterAssignment) GetEndpoint() Endpoint { return Endpoint{Name: a.Name, Address: a.Address} }
+// GetEndpoint returns the name and address of the owner of slot.
+func (s VoterAssignments) GetEndpoint(slot int) Endpoint {
+	return Endpoint{Name: s[slot].Name, Address: s[slot].Address}
+}
 
-// Encode writes:
+// EncodeVoterAssignment writes:
 //
 //	generation u32 | version uvarint | name bytes | directory ID u64 | address bytes | zone bytes
-func (a VoterAssignment) Encode(encoder *wire.Encoder) {
+func EncodeVoterAssignment(encoder *wire.Encoder, a VoterAssignment) {
 	encoder.PutUint32(a.Generation)
 	encoder.PutUvarint(uint64(a.Version))
 	encoder.PutString(a.Name)
@@ -54,7 +56,7 @@ func (a VoterAssignment) Encode(encoder *wire.Encoder) {
 	encoder.PutString(a.Zone)
 }
 
-// DecodeVoterAssignment reads what VoterAssignment.Encode wrote.
+// DecodeVoterAssignment reads what EncodeVoterAssignment wrote.
 func DecodeVoterAssignment(decoder *wire.Decoder) VoterAssignment {
 	return VoterAssignment{
 		Generation: decoder.ReadUint32(), Version: event.Index(decoder.ReadUvarint()), Name: decoder.ReadString(),
@@ -71,7 +73,7 @@ type VoterAssignments []VoterAssignment
 func (s VoterAssignments) Encode(encoder *wire.Encoder) {
 	encoder.PutUvarint(uint64(len(s)))
 	for _, assignment := range s {
-		assignment.Encode(encoder)
+		EncodeVoterAssignment(encoder, assignment)
 	}
 }
 
@@ -116,8 +118,8 @@ func (s VoterAssignments) ListNames() (names []string) {
 
 // ListEndpoints returns the owners in the order of their slots.
 func (s VoterAssignments) ListEndpoints() (endpoints []Endpoint) {
-	for _, assignment := range s {
-		endpoints = append(endpoints, assignment.GetEndpoint())
+	for slot := range s {
+		endpoints = append(endpoints, s.GetEndpoint(slot))
 	}
 	return endpoints
 }

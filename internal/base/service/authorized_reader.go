@@ -28,15 +28,10 @@ func (r AuthorizedReader) Read(ctx context.Context, request ReadRequest) (Page, 
 	return page, nil
 }
 
-// Tail implements Reader.
-func (r AuthorizedReader) Tail(ctx context.Context, from event.Offset, deliver func(Page) error) error {
+// OpenTail implements Reader.
+func (r AuthorizedReader) OpenTail(ctx context.Context, from event.Offset) Tail {
 	grant := auth.GetGrant(ctx)
-	return r.Reader.Tail(ctx, from, func(page Page) error {
-		if err := authorizePage(grant, page); err != nil {
-			return err
-		}
-		return deliver(page)
-	})
+	return TransformPages(r.Reader.OpenTail(ctx, from), func(page Page) (Page, error) { return page, authorizePage(grant, page) })
 }
 
 func authorizePage(grant *auth.Grant, page Page) error {

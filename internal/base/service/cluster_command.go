@@ -12,7 +12,7 @@ const ActionCreate ClusterAction = "create"
 const ActionResume ClusterAction = "resume"
 
 // ClusterCommand is an operator's order to one voter process. No voter stores ActionCreate, so no restart repeats it.
-type ClusterCommand struct {
+type ClusterCommand = struct {
 	Action ClusterAction `json:"action"`
 	// SharesArchive permits an archive that already holds another cluster.
 	SharesArchive bool `json:"shares_archive,omitempty"`

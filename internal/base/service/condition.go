@@ -27,7 +27,7 @@ type ConditionStore interface {
 }
 
 // Writer is the latest epoch of a name.
-type Writer struct {
+type Writer = struct {
 	event.Fence
 	// Owner is the token name that may start and delete the writer, besides admins. If it is empty, any may.
 	Owner string `json:"owner,omitempty"`

@@ -16,7 +16,7 @@ type ElectionReporter interface {
 }
 
 // ElectionReport is the body of GET /v1/elections.
-type ElectionReport struct {
+type ElectionReport = struct {
 	// Elections are ordered oldest first.
 	Elections []Election `json:"elections"`
 	// UnreachableVoters are those whose histories are missing.
@@ -41,7 +41,7 @@ const (
 )
 
 // Election is one episode in which leadership changed, or could have.
-type Election struct {
+type Election = struct {
 	// Time is that of the first event.
 	Time    time.Time       `json:"time"`
 	Outcome ElectionOutcome `json:"outcome"`
@@ -61,7 +61,7 @@ type Election struct {
 }
 
 // ElectionEvent is one observation or decision of one voter.
-type ElectionEvent struct {
+type ElectionEvent = struct {
 	// Time is from the wall clock of Voter, and Term is its term at that time.
 	Time  time.Time  `json:"time"`
 	Voter string     `json:"voter"`
@@ -78,7 +78,7 @@ type ElectionEvent struct {
 }
 
 // LeaderEvidence is what a voter observed of a silent leader.
-type LeaderEvidence struct {
+type LeaderEvidence = struct {
 	// Reason is empty unless the evidence sufficed for a suspicion.
 	Reason              string  `json:"reason,omitempty"`
 	Phi                 float64 `json:"phi"`

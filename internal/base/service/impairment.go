@@ -24,7 +24,7 @@ const (
 )
 
 // Impairment is one member's report about itself or another.
-type Impairment struct {
+type Impairment = struct {
 	Cause    ImpairmentCause `json:"cause"`
 	Reporter string          `json:"reporter"`
 	// Evidence is a phrase with the measured values.

@@ -32,7 +32,7 @@ type Member struct {
 }
 
 // SuspicionReport is one member's evidence against another.
-type SuspicionReport struct {
+type SuspicionReport = struct {
 	Accuser string `json:"accuser"`
 	Reason  string `json:"reason"`
 }

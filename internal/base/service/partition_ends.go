@@ -18,15 +18,17 @@ type PartitionEnd struct {
 // TopicEnds describes a topic's partitions in the log that ends at LogEnd.
 type TopicEnds struct {
 	LogStart, LogEnd event.Offset
-	// CountedFrom never falls. It is 0 if all events of the topic are counted, and LogEnd below feature level 4.
+	// Generation is that of the Topic, which may be deleted.
+	Generation uint64
+	// CountedFrom never falls within a generation. It is 0 if all events of the topic are counted, and LogEnd below feature level 4.
 	CountedFrom event.Offset
 	// Partitions is empty if no event is counted, and otherwise has all partitions.
 	Partitions []PartitionEnd
 }
 
-// GetPartition takes an index that the topic has.
+// GetPartition returns the zero value for an index that the topic does not have.
 func (t TopicEnds) GetPartition(index event.Partition) PartitionEnd {
-	if len(t.Partitions) == 0 {
+	if int(index) >= len(t.Partitions) {
 		return PartitionEnd{}
 	}
 	return t.Partitions[index]

@@ -23,7 +23,9 @@ type Backend struct {
 	TopicRegistry
 	ConditionStore
 	SettingStore
+	AuditReader
 	PartitionEndFinder
+	DenseOffsetFinder
 	Inspector
 	ElectionReporter
 	ReplicaReporter
@@ -98,10 +100,8 @@ type Reader interface {
 	// Read returns an empty page only after confirming the end of the log with the leader.
 	// The deadline of ctx must allow for request.Wait.
 	Read(ctx context.Context, request ReadRequest) (Page, error)
-	// Tail calls deliver with consecutive pages that start at from, and with an empty page
-	// about once a second while the log is idle. It returns deliver's error, ctx's error, or
-	// problem.Lagging once the member has been partitioned from the leader for 5 s.
-	Tail(ctx context.Context, from event.Offset, deliver func(Page) error) error
+	// OpenTail returns the pages that start at from, until ctx ends. The caller must close the result.
+	OpenTail(ctx context.Context, from event.Offset) Tail
 }
 
 // Inspector reports the member's own view. It needs no quorum and never blocks.
@@ -118,5 +118,5 @@ const AttestNotRestored Attestation = "not_restored"
 
 // Recoverer accepts attestations. Members other than waiting voters return problem.InvalidRequest.
 type Recoverer interface {
-	Attest(attestation Attestation) error
+	Attest(ctx context.Context, attestation Attestation) error
 }

@@ -3,7 +3,7 @@ package service
 import "context"
 
 // Setting is a value that all voters share.
-type Setting struct {
+type Setting = struct {
 	Name  string `json:"name"`
 	Value string `json:"value"`
 	// Default is the Value of a new cluster.

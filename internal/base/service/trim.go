@@ -9,7 +9,7 @@ import (
 )
 
 // TrimRequest removes a prefix of the log. Exactly one of BeforeOffset and BeforeTime is set.
-type TrimRequest struct {
+type TrimRequest = struct {
 	BeforeOffset *event.Offset `json:"before_offset,omitzero"`
 	BeforeTime   time.Time     `json:"before_time,omitzero"`
 	// PassCursors names the cursors and Kafka groups whose unread events may be removed. The trim stops at any other.
@@ -19,7 +19,7 @@ type TrimRequest struct {
 }
 
 // TrimResult describes a trim.
-type TrimResult struct {
+type TrimResult = struct {
 	// StartOffset is the first offset that can be read afterwards. It is the first of a batch.
 	StartOffset event.Offset `json:"start_offset"`
 	// EventCount events are removed, whose stored size is about ByteCount.
@@ -33,7 +33,7 @@ type TrimResult struct {
 }
 
 // PassedCursor is a cursor before the start that a trim requests.
-type PassedCursor struct {
+type PassedCursor = struct {
 	Name       string       `json:"name"`
 	NextOffset event.Offset `json:"next_offset"`
 }

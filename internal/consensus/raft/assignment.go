@@ -91,7 +91,7 @@ func (r *Replica) mergeAssignments() {
 		stated := assignment.getIncarnation()
 		switch id := VoterID(id); {
 		case !r.isFenced() || assignment.ClusterID != r.state.ClusterID:
-		case id == r.config.Self && r.announced.isBefore(stated):
+		case id == r.config.Self && r.announced.isBefore(stated) && r.followsCommittingLeader():
 			r.handleSupersession(stated)
 		case id != r.config.Self && r.state.Vector[id].isBefore(stated):
 			r.raiseIncarnation(id, stated)
@@ -99,6 +99,13 @@ func (r *Replica) mergeAssignments() {
 			r.presenceAt = r.now
 		}
 	}
+}
+
+// followsCommittingLeader reports whether this voter's leader has committed in its term, and so knows of every committed assignment.
+// Until then a former owner keeps its slot. Inert, it would send no report or acknowledgement to peers that still list its address.
+func (r *Replica) followsCommittingLeader() bool {
+	leader := r.following.leader
+	return leader != NoVoter && r.contacts[leader].commit.Term == r.state.Term
 }
 
 func (r *Replica) hasCommittedAssignment() bool {

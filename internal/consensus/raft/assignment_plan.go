@@ -72,7 +72,8 @@ func (r *Replica) PlanAssignment(slot VoterID) AssignmentPlan {
 	case slot == r.config.Self && !r.isRecorded(slot):
 		return r.buildPlan(slot, generation, r.config.DirectoryID, r.config.Address)
 	case !hasReply || !reply.flags.Has(FlagGranted) || reply.address != incarnation.Address || reply.incarnation.isBefore(incarnation):
-	case reply.flags.Has(FlagVerified) && reply.incarnation == incarnation && !r.isRecorded(slot):
+	// The leader's own record commits first. The batch of the others then proves that commit on disk, as a witness needs for FlagAssignments.
+	case reply.flags.Has(FlagVerified) && reply.incarnation == incarnation && !r.isRecorded(slot) && r.hasCommittedAssignment():
 		return r.buildPlan(slot, generation, reply.directoryID, reply.address)
 	case reply.flags.Has(FlagLearner) && r.isOwnerConnected(slot):
 		state = AssignmentOwnerConnected // Two processes under one DNS name would otherwise displace each other.

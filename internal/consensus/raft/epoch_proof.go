@@ -20,6 +20,8 @@ type epochProof struct {
 type epochAnswer struct {
 	report
 	firstRound, lastRound uint64
+	// verifiedNumber is the highest under which the sender has heard this slot verified. An unconfirmed sender states 0.
+	verifiedNumber uint64
 	// origin takes the place of FlagGranted unless hasOwnEpoch.
 	origin originStatement
 }
@@ -62,7 +64,7 @@ func (r *Replica) recordEpochAnswer(reply *Message, round uint64) (isNew bool) {
 	if isNew = answer.nonce != reply.Nonce; isNew {
 		*answer = epochAnswer{firstRound: r.epochProof.round}
 	}
-	answer.report, answer.lastRound = r.newReport(reply), max(answer.lastRound, round)
+	answer.report, answer.lastRound, answer.verifiedNumber = r.newReport(reply), max(answer.lastRound, round), reply.VerifiedNumber
 	return isNew
 }
 
@@ -106,9 +108,17 @@ func (r *Replica) countDenials(predicate func(Flags) bool) int {
 	return r.countRecentAnswers(func(answer *epochAnswer) bool { return !answer.flags.Has(FlagGranted) && predicate(answer.flags) })
 }
 
-// mayLeaveEpoch reports whether a directory that a trusted majority denies can continue as an empty one does, with its log.
-// That log must end with or behind a committed batch, so that it never wins against the log of an intact voter.
+// mayLeaveEpoch reports whether a directory that a majority denies can continue as an empty one does, with its log.
+// The denials must prove it a lost disk. Its log must end with or behind a committed batch, so that it never wins against the log of an intact voter.
 func (r *Replica) mayLeaveEpoch(reply *Message) bool {
 	isTrusted := func(flags Flags) bool { return flags.Has(FlagTrusted) }
-	return isTrusted(reply.Flags) && reply.Epoch != 0 && r.countDenials(isTrusted) >= r.majority && yieldsTo(r.log.getLast(), reply.Commit)
+	isDeniedByTrustedPeers := isTrusted(reply.Flags) && r.countDenials(isTrusted) >= r.majority
+	isKnownImage := r.provesImage(&r.epochProof.answers[reply.From]) && r.countRecentAnswers(r.provesImage) >= r.majority
+	return (isDeniedByTrustedPeers || isKnownImage) && reply.Epoch != 0 && yieldsTo(r.log.getLast(), reply.Commit)
+}
+
+// provesImage reports whether a confirmed peer denies this directory, and has heard its slot verified under a higher number.
+// That peer need not be trusted, so an image whose attested epoch a later cold start has dropped also recovers after a power cut.
+func (r *Replica) provesImage(answer *epochAnswer) bool {
+	return !answer.flags.Has(FlagGranted) && r.state.Vector[r.config.Self].Number < answer.verifiedNumber
 }

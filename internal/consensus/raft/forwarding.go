@@ -46,6 +46,7 @@ func (r *Replica) handleForwardRequest(request *Message) {
 	}
 	forwarded := *request
 	forwarded.Kind, forwarded.To, forwarded.Peer = KindForwardedAppend, request.Peer, r.config.Self
+	forwarded.VerifiedNumber = 0 // It is this voter's. The receiver gets its own with each heartbeat.
 	forwarded.Batches = r.log.listBatches(request.Previous.Index, request.End.Index, math.MaxInt64)
 	r.effects.Messages = append(r.effects.Messages, forwarded)
 }

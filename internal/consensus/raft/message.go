@@ -161,7 +161,7 @@ type Message struct {
 
 	// The remaining fields are encoded from wire.Version4 on. Epoch is the sender's, on every kind.
 	Epoch Epoch
-	// VerifiedNumber is the sender's HardState.VerifiedNumbers of the receiver, on every kind.
+	// VerifiedNumber is the sender's HardState.VerifiedNumbers of the receiver, on every kind but KindForwardedAppend.
 	VerifiedNumber uint64
 	// KnownEpochs is the sender's, on KindFenceReply and KindInvitation.
 	KnownEpochs []Epoch

@@ -3,7 +3,6 @@ package voterstore
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -11,14 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
-)
-
-// The staging directory has the layout of a data directory. Its description is renamed from
-// incompleteName to completeName once every file is durable and verified.
-const (
-	stagingDirectoryName = "checkpoint"
-	incompleteName       = "incomplete"
-	completeName         = "complete"
 )
 
 // CheckpointPosition locates a byte of a Checkpoint.
@@ -30,7 +21,7 @@ type CheckpointPosition struct {
 // CheckpointCopy stages another voter's Checkpoint, which the next Open installs. A
 // Store has at most one in use.
 type CheckpointCopy struct {
-	store      *Store
+	directory  stagingDirectory
 	checkpoint Checkpoint
 	// stagedBytes parallels checkpoint.Files.
 	stagedBytes []int64
@@ -53,76 +44,39 @@ func (s *Store) BeginCheckpointCopy(checkpoint Checkpoint, storedIndex event.Ind
 	if err := s.removeSegmentsThrough(min(checkpoint.Base.Index, storedIndex)); err != nil {
 		return nil, err
 	}
-	fileSystem, descriptionPath := s.config.FS, s.getPath(stagingDirectoryName, incompleteName)
-	if err := fileSystem.MkdirAll(s.getPath(stagingDirectoryName, dedup.DirectoryName)); err != nil {
+	directory := s.getStagingDirectory()
+	if err := s.config.FS.MkdirAll(directory.getPath(dedup.DirectoryName)); err != nil {
 		return nil, err
 	}
-	interrupted, _ := s.readStagedCheckpoint(incompleteName) // Without a description, no file is kept.
+	interrupted, _ := directory.readCheckpoint(incompleteName) // Without a description, no file is kept.
 	var keptPaths []string
 	for _, file := range checkpoint.Files {
 		if slices.Contains(interrupted.Files, file) {
 			keptPaths = append(keptPaths, file.Path)
 		}
 	}
-	if err := s.clearStagingDirectory(append(keptPaths, incompleteName)); err != nil {
+	if err := directory.removeFiles(append(keptPaths, incompleteName)); err != nil {
 		return nil, err
 	}
-	staged := &CheckpointCopy{store: s, checkpoint: checkpoint}
+	staged := &CheckpointCopy{directory: directory, checkpoint: checkpoint}
 	for _, file := range checkpoint.Files {
-		staged.stagedBytes = append(staged.stagedBytes, s.measureDurableBytes(file))
+		staged.stagedBytes = append(staged.stagedBytes, directory.measureDurableBytes(file))
 	}
-	return staged, vfs.WriteChecksummedFile(fileSystem, descriptionPath, checkpoint.Encode())
+	return staged, vfs.WriteChecksummedFile(s.config.FS, directory.getPath(incompleteName), checkpoint.Encode())
 }
 
 // DescribeCheckpointCopy returns the source and the progress of an interrupted copy, or zero values.
 func (s *Store) DescribeCheckpointCopy() (sourceName string, stagedBytes int64) {
-	interrupted, _ := s.readStagedCheckpoint(incompleteName) // Without a description, no file is kept.
+	directory := s.getStagingDirectory()
+	interrupted, _ := directory.readCheckpoint(incompleteName) // Without a description, no file is kept.
 	for _, file := range interrupted.Files {
-		stagedBytes += s.measureDurableBytes(file)
+		stagedBytes += directory.measureDurableBytes(file)
 	}
 	return interrupted.SourceName, stagedBytes
 }
 
-// measureDurableBytes excludes the last sync interval, which a power loss may have torn.
-func (s *Store) measureDurableBytes(staged CheckpointFile) int64 {
-	file, err := s.config.FS.Open(s.getPath(stagingDirectoryName, staged.Path))
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	size, _ := file.Size() // After an error the file is copied again.
-	return max(size-1, 0) / stagingSyncBytes * stagingSyncBytes
-}
-
-func (s *Store) readStagedCheckpoint(name string) (Checkpoint, error) {
-	payload, err := vfs.ReadChecksummedFile(s.config.FS, s.getPath(stagingDirectoryName, name))
-	if err != nil {
-		return Checkpoint{}, err
-	}
-	return DecodeCheckpoint(payload)
-}
-
-// clearStagingDirectory durably removes every file other than keptPaths.
-func (s *Store) clearStagingDirectory(keptPaths []string) error {
-	for _, directory := range []string{".", dedup.DirectoryName} {
-		names, err := s.config.FS.List(s.getPath(stagingDirectoryName, directory))
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		for _, name := range names {
-			if path := filepath.Join(directory, name); path != dedup.DirectoryName && !slices.Contains(keptPaths, path) {
-				err = errors.Join(err, s.config.FS.Remove(s.getPath(stagingDirectoryName, path)))
-			}
-		}
-		if err = errors.Join(err, s.config.FS.SyncDirectory(s.getPath(stagingDirectoryName, directory))); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // DiscardCheckpointCopy frees the space of a copy that is no longer needed.
-func (s *Store) DiscardCheckpointCopy() error { return s.clearStagingDirectory(nil) }
+func (s *Store) DiscardCheckpointCopy() error { return s.getStagingDirectory().removeFiles(nil) }
 
 // GetNextPosition returns the first missing byte, and how many are missing in all.
 func (c *CheckpointCopy) GetNextPosition() (position CheckpointPosition, remainingBytes int64) {
@@ -141,7 +95,7 @@ func (c *CheckpointCopy) WriteChunk(chunk []byte) error {
 	if len(chunk) == 0 || end > staged.Size {
 		return fmt.Errorf("a chunk of %d bytes at position %d does not fit %s of %d bytes", len(chunk), position.Offset, staged.Path, staged.Size)
 	}
-	file, err := openOrCreateFile(c.store.config.FS, c.store.getPath(stagingDirectoryName, staged.Path), 0)
+	file, err := openOrCreateFile(c.directory.fileSystem, c.directory.getPath(staged.Path), 0)
 	if err != nil {
 		return err
 	}
@@ -158,7 +112,7 @@ func (c *CheckpointCopy) WriteChunk(chunk []byte) error {
 // Finish verifies the whole copy and marks it for installation. It removes the files that fail,
 // so that the next copy fetches them again.
 func (c *CheckpointCopy) Finish() error {
-	fileSystem, directory := c.store.config.FS, c.store.getPath(stagingDirectoryName)
+	fileSystem, directory := c.directory.fileSystem, c.directory.path
 	indexDirectory := filepath.Join(directory, dedup.DirectoryName)
 	var damage error
 	removeDamaged := func(path, detail string) {

@@ -14,7 +14,7 @@ import (
 // installCheckpoint applies a complete CheckpointCopy to the disk that image describes, which is
 // stale if isInstalled. Every step can be repeated, so the next Open finishes an interrupted call.
 func (s *Store) installCheckpoint(image *raft.DiskImage) (isInstalled bool, err error) {
-	checkpoint, err := s.readStagedCheckpoint(completeName)
+	checkpoint, err := s.getStagingDirectory().readCheckpoint(completeName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if errors.Is(err, wire.ErrUnsupportedFormat) {

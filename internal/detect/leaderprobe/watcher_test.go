@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/detect/failover"
 	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 // fixture is a Watcher with open probe connections to a leader on loopback.
@@ -26,6 +27,7 @@ type fixture struct {
 	isReplaced     atomic.Bool
 	stopLeader     func()
 	stopHeartbeats func()
+	skipIfPaused   func()
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -35,7 +37,7 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{suspicions: make(chan failover.Evidence, 100), leaderConns: make(chan *transport.Conn, 100)}
-	f.monitor = failover.NewMonitor()
+	f.monitor, f.skipIfPaused = failover.NewMonitor(), servicetest.WatchPauses(t)
 	f.watcher = New(Config{
 		Dialer: transport.Dialer{Identity: &transport.Identity{Name: "b"}}, Monitor: f.monitor, ApplyInput: f.applyInput, TickMonitor: f.tickMonitor,
 	})
@@ -112,6 +114,7 @@ func (f *fixture) requireSuspicion(t *testing.T, reason failover.Reason, kernel 
 	t.Helper()
 	evidence := receiveValue(t, f.suspicions)
 	if evidence.Term != 3 || evidence.Reason != reason || evidence.Kernel != kernel || evidence.SilenceMilliseconds < minSilence.Milliseconds() {
+		f.skipIfPaused() // The kernel's timeouts continue during a pause, and may have ended the probe connections.
 		t.Fatalf("evidence is %+v, expected %s in term 3 with kernel %s after at least %v", evidence, reason, kernel, minSilence)
 	}
 }

@@ -77,11 +77,8 @@ func (n *Node) listSilent(members []*member) []*member {
 	for _, name := range slices.Concat(n.ListImpairedNames(service.ImpairmentStarved), n.ListImpairedNames(service.ImpairmentUDPBlocked)) {
 		excused[n.byName[name]] = true
 	}
-	for _, s := range n.subjects {
-		excused[s.member] = excused[s.member] || n.now < s.graceEnd
-	}
 	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool {
-		return n.hasAnsweredFullProbe(m) || !m.listedState.isLive() || excused[m]
+		return n.hasAnsweredFullProbe(m) || !m.listedState.isLive() || excused[m] || n.now < m.graceEnd
 	})
 }
 
@@ -188,7 +185,10 @@ func (n *Node) advanceFullStage() {
 	// A node that hears nobody is itself the likely fault.
 	isIsolated := c.elapsedRounds >= fullProbeSuspectRounds && !slices.ContainsFunc(n.livePeers.members, n.hasAnsweredFullProbe)
 	// Until all pings are sent, packet loss also makes a member answer only indirectly.
-	isDue := c.elapsedRounds >= fullProbeVerdictRounds && !n.hasBacklog
+	isDue := c.elapsedRounds >= fullProbeVerdictRounds && !n.hasBacklog && n.hasGraceAnswer()
+	if c.elapsedRounds+graceQueryRounds >= fullProbeVerdictRounds {
+		n.graceQuery.isNeeded = true
+	}
 	// An indirect answer still counts if its member has since been reported as impaired.
 	isPathBroken := isDue && len(slices.DeleteFunc(slices.Clone(c.indirectlyHeard), n.hasAnsweredFullProbe)) >= decisiveIndirectAnswers
 	isStarvation := n.isStarvationCommon() || c.lateAnswerCount >= minSilentCount && c.lateAnswerCount*maxSilentPerLateAnswer >= len(silent)
@@ -201,7 +201,7 @@ func (n *Node) advanceFullStage() {
 		c.stage, c.nextFullProbe = stageIdle, n.now.Add(c.delay)
 	case isDue:
 		// Every survivor reaches these verdicts by itself, so they are not gossiped.
-		for _, m := range slices.DeleteFunc(silent, func(m *member) bool { return slices.Contains(c.indirectlyHeard, m) }) {
+		for _, m := range slices.DeleteFunc(silent, func(m *member) bool { return slices.Contains(c.indirectlyHeard, m) || n.mayHaveGrace(m) }) {
 			verdict := m.record
 			verdict.state = stateDead
 			verdict.addSuspicionReport(suspicionReport{accuser: n.self.Name, reason: reasonProbeFailed})

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -28,7 +27,7 @@ func (n *Node) isStarved() bool { return bits.OnesCount8(n.pausedTicks) >= minPa
 func (n *Node) isStarvationCommon() bool {
 	laggingCount := 0
 	for _, s := range n.subjects {
-		if n.now < s.graceEnd.Add(-backlogGracePeriod) {
+		if n.now < s.member.graceEnd.Add(-backlogGracePeriod) {
 			laggingCount++
 		}
 	}
@@ -56,13 +55,12 @@ func (n *Node) advanceRecovery() {
 
 // isLagging reports whether m is known to run too rarely to answer pings in time.
 func (n *Node) isLagging(m *member) bool {
-	s := n.findSubject(m.Name)
-	return s != nil && n.now < s.graceEnd || n.hasImpairment(m, service.ImpairmentStarved)
+	return n.now < m.graceEnd || n.hasImpairment(m, service.ImpairmentStarved)
 }
 
 // renewGrace follows a timely heartbeat of s.
 func (n *Node) renewGrace(s *subject, heartbeatKind packetKind) {
-	s.graceEnd = n.now.Add(gracePeriods[heartbeatKind])
+	s.member.graceEnd = n.now.Add(gracePeriods[heartbeatKind])
 	if s.member.state != stateSuspect {
 		s.accusers = nil
 	}
@@ -79,7 +77,7 @@ func (n *Node) registerAccuser(target, accuser *member) {
 }
 
 func (n *Node) sendGrace(s *subject, accusers ...*member) {
-	if remaining := s.graceEnd.Sub(n.now); remaining > 0 {
+	if remaining := s.member.graceEnd.Sub(n.now); remaining > 0 {
 		n.multicastPacket(accusers, packet{kind: kindGrace, sequence: uint64(remaining), target: s.member.Name})
 	}
 }
@@ -91,11 +89,4 @@ func (n *Node) handleGrace(grace *packet) {
 			s.graceEnd = max(s.graceEnd, n.now.Add(remaining))
 		}
 	}
-}
-
-func (n *Node) getGraceEnd(s *suspicion) clock.Instant {
-	if observed := n.findSubject(s.target.Name); observed != nil {
-		return max(s.graceEnd, observed.graceEnd)
-	}
-	return s.graceEnd
 }

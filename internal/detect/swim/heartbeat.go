@@ -29,8 +29,6 @@ type subject struct {
 	// minClockOffset is the least difference between a heartbeat's arrival and its sender's
 	// clock. A successful probe resets it, so clock drift costs one probe.
 	minClockOffset time.Duration
-	// graceEnd is the end of the grace period that the last timely heartbeat gave.
-	graceEnd clock.Instant
 	// accusers have accused the member since its last heartbeat that found it unsuspected.
 	accusers []*member
 }
@@ -38,7 +36,7 @@ type subject struct {
 func (s *subject) getTimeout() time.Duration { return tickInterval + s.lateness.GetTimeout() }
 
 func (s *subject) getDeadline() clock.Instant {
-	return max(s.silenceStart.Add(s.getTimeout()), s.graceEnd.Add(-probeLead))
+	return max(s.silenceStart.Add(s.getTimeout()), s.member.graceEnd.Add(-probeLead))
 }
 
 func (s *subject) getPhi(now clock.Instant) float64 {
@@ -79,7 +77,7 @@ func (n *Node) findSubject(name string) *subject {
 func (n *Node) updateRings() {
 	var observed []*member
 	n.observers, observed = n.findRingNeighbors(n.self)
-	n.successor, n.areRingsStale = n.findSuccessor(), false
+	n.successor, n.areRingsStale, n.areRingsDueAtTick = n.findSuccessor(), false, false
 	n.subjects = slices.DeleteFunc(n.subjects, func(s *subject) bool {
 		if slices.Contains(observed, s.member) && s.processID == s.member.processID {
 			return false
@@ -107,12 +105,23 @@ func (n *Node) updateRings() {
 
 func (n *Node) sendHeartbeats() {
 	heartbeat := packet{kind: n.getHeartbeatKind(), sequence: uint64(n.now), target: n.selfCheck.getMeasurements().encode()}
-	n.multicastPacket(n.observers, n.attachRecentRecords(heartbeat))
+	receivers, isLagging := n.observers, heartbeat.kind != kindHeartbeat
+	// The first ordinary heartbeat ends the voters' grace periods.
+	if isLagging || n.wasLagging {
+		receivers = appendDistinct(slices.Clone(receivers), n.listLiveVoters()...)
+	}
+	n.wasLagging = isLagging
+	n.multicastPacket(receivers, n.attachRecentRecords(heartbeat))
 }
 
-func (n *Node) handleHeartbeat(heartbeat *packet) {
-	s := n.findSubject(heartbeat.sender.Name)
-	if s == nil || s.processID != heartbeat.sender.processID {
+// handleHeartbeat takes a nil sender if that is not a peer.
+func (n *Node) handleHeartbeat(sender *member, heartbeat *packet) {
+	if sender == nil || sender.processID != heartbeat.sender.processID {
+		return
+	}
+	s := n.findSubject(sender.Name)
+	if s == nil || s.processID != sender.processID {
+		sender.graceEnd = n.now.Add(gracePeriods[heartbeat.kind])
 		return
 	}
 	offset := n.now.Sub(clock.Instant(heartbeat.sequence))

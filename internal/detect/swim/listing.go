@@ -1,7 +1,6 @@
 package swim
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -10,13 +9,20 @@ import (
 
 // ListMembers returns every known member, this one included, sorted by name.
 func (n *Node) ListMembers(now clock.Instant) []service.Member {
-	members := n.listAll()
-	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.Name, b.Name) })
-	described := make([]service.Member, len(members))
-	for i, m := range members {
-		described[i] = n.describeMember(m, now)
+	described, impairedNames := make([]service.Member, len(n.sortedMembers)), n.ListImpairedNames("")
+	for i, m := range n.sortedMembers {
+		described[i] = n.describeMember(m, now, takeName(&impairedNames, m.Name))
 	}
 	return described
+}
+
+// takeName removes name from the start of sortedNames, and reports whether it was there. Called for each of view.sortedMembers,
+// it merges the two lists. Every member rebuilds its listings after each change of another, so they must not search or sort.
+func takeName(sortedNames *[]string, name string) (isFound bool) {
+	if isFound = len(*sortedNames) > 0 && (*sortedNames)[0] == name; isFound {
+		*sortedNames = (*sortedNames)[1:]
+	}
+	return isFound
 }
 
 // ListEndpoints returns the alive and suspect members of role, sorted by name, without draining gateways. It returns
@@ -41,20 +47,24 @@ func (n *Node) getListing(role service.Role) endpointListing {
 	if isCached {
 		return listing
 	}
-	members := slices.DeleteFunc(n.listAll(), func(m *member) bool {
-		return m.Role != role || role != service.RoleVoter && !m.listedState.isLive() ||
-			role == service.RoleGateway && n.hasImpairment(m, service.ImpairmentDraining)
-	})
-	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.Name, b.Name) })
-	listing.byZone = map[string][]service.Endpoint{}
+	drainingNames := n.ListImpairedNames(service.ImpairmentDraining)
+	members, zoneCounts := make([]*member, 0, len(n.sortedMembers)), map[string]int{}
+	for _, m := range n.sortedMembers {
+		isDraining := takeName(&drainingNames, m.Name)
+		if m.Role == role && (role == service.RoleVoter || m.listedState.isLive()) && (role != service.RoleGateway || !isDraining) {
+			members = append(members, m)
+			zoneCounts[m.Zone]++
+		}
+	}
+	listing = endpointListing{all: slices.Grow(listing.all, len(members)), byZone: map[string][]service.Endpoint{}}
+	for zone, count := range zoneCounts {
+		listing.byZone[zone] = make([]service.Endpoint, 0, count)
+	}
 	for _, m := range members {
 		listing.all = append(listing.all, m.getEndpoint())
 		listing.byZone[m.Zone] = append(listing.byZone[m.Zone], m.getEndpoint())
 	}
 	listing.all = slices.Clip(listing.all)
-	for zone, endpoints := range listing.byZone {
-		listing.byZone[zone] = slices.Clip(endpoints)
-	}
 	n.endpointCache[role] = listing
 	return listing
 }
@@ -71,12 +81,14 @@ func (m *member) getEndpoint() service.Endpoint {
 	return service.Endpoint{Name: m.Name, Address: m.Address}
 }
 
-func (n *Node) describeMember(m *member, now clock.Instant) service.Member {
+func (n *Node) describeMember(m *member, now clock.Instant, mayBeImpaired bool) service.Member {
 	described := service.Member{
 		Name: m.Name, Role: m.Role, State: stateNames[m.listedState], Zone: m.Zone,
 		Address: m.Address, HTTPURL: m.HTTPURL, KafkaAddress: m.KafkaAddress,
 	}
-	described.Impairments = n.ListImpairments(m.Name)
+	if mayBeImpaired {
+		described.Impairments = n.ListImpairments(m.Name)
+	}
 	if s := n.findSubject(m.Name); s != nil {
 		described.Phi = new(s.getPhi(now))
 	}

@@ -19,11 +19,17 @@ func (n *Node) mergeGossip(r record) {
 	known := n.findPeer(r.Name)
 	wasLive := known != nil && known.state.isLive() && known.processID == r.processID && known.Zone == r.Zone
 	isPlannedRestart := known != nil && known.isPlannedRestart(&r)
+	wereRingsStale := n.areRingsStale
 	switch m := n.mergeRecord(r, sourceGossip); {
 	case m == nil || n.isJudgedByFullProbe(m):
 	case isPlannedRestart:
 		// A rolling restart would otherwise keep every member gossiping at the full rate, and pulling what is in transit.
 		n.queue.pushThrottled(m)
+		// Each update of the rings visits every member, and each new subject costs a TLS handshake.
+		n.areRingsStale, n.areRingsDueAtTick = wereRingsStale, true
+		if m == n.successor || n.successor != nil && m.nameHash-n.self.nameHash < n.successor.nameHash-n.self.nameHash {
+			n.successor = n.findSuccessor()
+		}
 		if n.now >= n.churnEnd {
 			n.nextExchange = max(n.nextExchange, n.now)
 		}
@@ -147,5 +153,5 @@ func (n *Node) listState(m *member, listed state) {
 
 func (n *Node) publishChange(m *member) {
 	delete(n.endpointCache, m.Role)
-	n.effects.Changes = append(n.effects.Changes, n.describeMember(m, n.now))
+	n.effects.Changes = append(n.effects.Changes, n.describeMember(m, n.now, true))
 }

@@ -6,7 +6,7 @@
 //  1. Its observers' phi crosses the threshold (heartbeat.go, ring.go).
 //  2. Their direct and indirect probes fail (probe.go).
 //  3. They accuse it, and declare it dead unless it refutes in time (suspicion.go) or
-//     reports that it lags (grace.go).
+//     reports that it lags (grace.go, grace_query.go).
 //  4. Gossip spreads the verdict (gossip.go), and each member lists it once its own pings have
 //     failed too (verification.go).
 //
@@ -85,6 +85,8 @@ type Node struct {
 	lastPauseEnd clock.Instant
 	// remainingRecoveryRounds is positive while the heartbeats report a pause.
 	remainingRecoveryRounds int
+	// wasLagging is true if the last heartbeat asked for a grace period.
+	wasLagging bool
 	// pausedTicks has a set bit for each recent tick that was later than maxHarmlessPause. The newest is the lowest.
 	pausedTicks uint8
 	// tcpOnlyProbeCount counts the probes that no relay answered but TCP did, since the last ack.
@@ -99,18 +101,20 @@ type Node struct {
 	selfCheck  selfCheck
 	roundTrips phi.Model
 	fullProbe  fullProbe
+	graceQuery graceQuery
 	conflict   nameConflict
 	observers  []*member
 	subjects   []*subject
 	// successor is nil without live peers.
 	successor *member
 	// areRingsStale is true if the live members changed after observers, subjects and successor were computed.
-	areRingsStale bool
-	probes        []*probe
-	relays        []*relay
-	suspicions    []*suspicion
-	verifications []*verification
-	endpointCache map[service.Role]endpointListing
+	// If only planned restarts changed them, areRingsDueAtTick is true instead.
+	areRingsStale, areRingsDueAtTick bool
+	probes                           []*probe
+	relays                           []*relay
+	suspicions                       []*suspicion
+	verifications                    []*verification
+	endpointCache                    map[service.Role]endpointListing
 }
 
 // New returns a node that knows only itself.
@@ -202,7 +206,9 @@ func (n *Node) runTick() {
 		n.remainingRecoveryRounds = recoveryRounds + 1
 	}
 	n.nextTick = n.now.Add(tickInterval - n.now.Sub(n.nextTick)%tickInterval)
-	n.tickCount++
+	if n.tickCount++; n.areRingsDueAtTick {
+		n.updateRings()
+	}
 	n.sendHeartbeats()
 	switch needsSamples := n.runSelfCheck(); {
 	case n.isStarvationCommon():
@@ -231,6 +237,7 @@ func (n *Node) runRound() {
 	n.advanceRelays()
 	n.advanceSuspicions()
 	n.advanceFullProbe()
+	n.advanceGraceQuery()
 	n.advanceRecovery()
 	n.advanceVerifications()
 	n.advanceConflict()

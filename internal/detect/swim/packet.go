@@ -44,6 +44,8 @@ const (
 	kindReports
 	// kindFullProbeResult has a bitmap in place of records, and its member list's digest as its sequence.
 	kindFullProbeResult
+	// kindGraceFilter answers a ping for graceQueryTarget, with its sequence, and has a graceFilter in place of records.
+	kindGraceFilter
 	packetKindCount
 )
 
@@ -106,7 +108,7 @@ func decodePacket(payload []byte) (packet, error) {
 	switch p.kind {
 	case kindReports:
 		p.reports = decodeReports(decoder)
-	case kindFullProbeResult:
+	case kindFullProbeResult, kindGraceFilter:
 		p.bitmap = decoder.ReadRaw(decoder.Len())
 	default:
 		p.records = decodeRecords(decoder)

@@ -47,12 +47,16 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 	}
 	switch p.kind {
 	case kindPing:
+		if p.target == graceQueryTarget {
+			n.answerGraceQuery(&p)
+			return
+		}
 		if sender != nil && p.target == fullProbeRequest {
 			n.handleFullProbeRequest(sender)
 		}
 		n.sendPacket(&p.sender, packet{kind: kindAck, sequence: p.sequence, target: n.self.Name, records: correction})
 	case kindHeartbeat, kindBacklogHeartbeat, kindPauseHeartbeat:
-		n.handleHeartbeat(&p)
+		n.handleHeartbeat(sender, &p)
 		if correction != nil {
 			n.sendPacket(&p.sender, packet{kind: kindGossip, records: correction})
 		}
@@ -70,6 +74,10 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 		n.handleSuspicionReport(n.findPeer(p.target), sender)
 	case kindGrace:
 		n.handleGrace(&p)
+	case kindGraceFilter:
+		if sender != nil {
+			n.handleGraceFilter(&p)
+		}
 	case kindReports:
 		if sender != nil {
 			n.mergeReports(p.reports)

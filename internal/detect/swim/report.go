@@ -181,11 +181,11 @@ func (n *Node) hasImpairment(m *member, cause service.ImpairmentCause) bool {
 	return slices.ContainsFunc(n.ListImpairments(m.Name), func(i service.Impairment) bool { return i.Cause == cause })
 }
 
-// ListImpairedNames returns the members that have a current report of cause, sorted.
+// ListImpairedNames returns the members that have a current report of cause, or of any cause if that is empty, sorted.
 func (n *Node) ListImpairedNames(cause service.ImpairmentCause) []string {
 	var names []string
 	for i := range n.reports.reports {
-		if r := &n.reports.reports[i].report; r.Cause == cause && n.isReportActive(r) {
+		if r := &n.reports.reports[i].report; (r.Cause == cause || cause == "") && n.isReportActive(r) {
 			names = append(names, r.subject)
 		}
 	}

@@ -129,11 +129,15 @@ func (n *Node) advanceSuspicions() {
 		if n.isStarvationCommon() && s.cause == reasonProbeFailed {
 			return false
 		}
-		// The accused may have had no time slice in which to ask for a grace period, or no live observer to ask.
+		// The accused may have had no time slice in which to ask for a grace period.
 		if n.isStarvationCommon() || s.elapsedRounds >= timeoutRounds && n.hasRecentMassFailure() {
 			timeoutRounds = max(timeoutRounds, maxSuspicionRounds)
 		}
-		if s.elapsedRounds >= timeoutRounds && n.now >= n.getGraceEnd(s) && !n.hasBacklog {
+		graceEnd := max(s.graceEnd, s.target.graceEnd)
+		if s.elapsedRounds+graceQueryRounds >= timeoutRounds && n.now.Add(graceQueryRounds*roundInterval) >= graceEnd {
+			n.graceQuery.isNeeded = true
+		}
+		if s.elapsedRounds >= timeoutRounds && n.now >= graceEnd && !n.hasBacklog && n.hasGraceAnswer() && !n.mayHaveGrace(s.target) {
 			verdict := s.target.record
 			verdict.state = stateDead
 			n.queue.push(n.mergeRecord(verdict, sourceLocal))

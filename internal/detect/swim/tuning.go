@@ -45,6 +45,11 @@ const (
 	// probeLead is how long before the end of a grace period the observers start to probe, so that their
 	// verdict is due at its end. Earlier suspicion reports would only cost every member two more records of gossip.
 	probeLead = 3 * time.Second
+	// A node starts to ask the voters for grace periods graceQueryRounds before a verdict, which is not delayed if none answers.
+	graceQueryRounds    = 8
+	graceFilterLifetime = 600 * time.Millisecond
+	// A filter has 0.05% false positives, and 2% with 1,000 lagging members, for which a packet is too short.
+	graceFilterBytesPerMember, graceFilterHashCount = 3, 4
 	// A node is starved while minPausedTickCount of its last 8 ticks were later than maxHarmlessPause.
 	minPausedTickCount = 2
 	// minLaggingSubjectCount lagging subjects suggest that a whole host is starved.

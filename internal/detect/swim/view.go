@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,6 +22,8 @@ type member struct {
 	changedAt clock.Instant
 	// heardAt is when the process last sent this node a packet, announced a new incarnation, or was in a full probe's result.
 	heardAt clock.Instant
+	// graceEnd is the end of the grace period that its last heartbeat gave.
+	graceEnd clock.Instant
 	// queueElement is nil unless the record awaits gossip.
 	queueElement *list.Element
 	// setIndex is the index in view.livePeers or view.departedPeers.
@@ -96,6 +99,8 @@ func (s *peerSet) sampleMembers(random *rand.Rand, count int, excluded *member) 
 type view struct {
 	self   *member
 	byName map[string]*member
+	// sortedMembers has the members of byName in the order of their names.
+	sortedMembers []*member
 	// livePeers and departedPeers partition the members other than self by listedState.
 	livePeers, departedPeers peerSet
 	// The digests cover live records only, because members purge the others at different times.
@@ -111,9 +116,14 @@ func newView(self record) view {
 
 func (v *view) insertMember(r record) *member {
 	m := &member{record: record{state: stateDead}, nameHash: xxh3.HashString(r.Name), listedState: r.state}
-	v.byName[r.Name] = m
+	v.byName[r.Name], v.sortedMembers = m, slices.Insert(v.sortedMembers, v.findSortedIndex(r.Name), m)
 	v.setRecord(m, r)
 	return m
+}
+
+func (v *view) findSortedIndex(name string) int {
+	index, _ := slices.BinarySearchFunc(v.sortedMembers, name, func(m *member, name string) int { return strings.Compare(m.Name, name) })
+	return index
 }
 
 func (v *view) addPeer(r record) *member {
@@ -171,6 +181,8 @@ func (v *view) purgeDeparted(now clock.Instant) {
 		if now.Sub(m.changedAt) >= purgeAge {
 			v.departedPeers.remove(m)
 			delete(v.byName, m.Name)
+			index := v.findSortedIndex(m.Name)
+			v.sortedMembers = slices.Delete(v.sortedMembers, index, index+1)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // hasSecondPart reports whether request has a condition of the second part of its encoding.
 func hasSecondPart(request *service.ReadRequest) bool {
 	filter := &request.Filter
-	return filter.Key != nil || filter.HasTopic() || !filter.Partitions.IsZero() || !request.Until.IsZero()
+	return filter.Key != nil || filter.HasTopic() || filter.HasPartitions() || !request.Until.IsZero()
 }
 
 // encodeReadConditions ends a read or a tail with its filter and its Until:

@@ -3,6 +3,7 @@ package rawsocket
 import (
 	"cmp"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"syscall"
@@ -56,14 +57,22 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return c.readCount, c.readError
+	if c.readError == nil || errors.Is(c.readError, io.EOF) {
+		return c.readCount, c.readError
+	}
+	return 0, c.wrapError("read", c.readError)
+}
+
+// wrapError gives a failed system call the type that package net does, by which callers recognize a disconnection.
+func (c *conn) wrapError(operation string, err error) error {
+	return &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
 }
 
 func (c *conn) Write(data []byte) (int, error) {
 	defer func() { c.writeBuffer = nil }()
 	for c.writeBuffer = data; len(c.writeBuffer) > 0; c.writeBuffer = c.writeBuffer[c.writeCount:] {
 		if err := c.raw.Write(c.writeCallback); err != nil || c.writeErrno != 0 {
-			return len(data) - len(c.writeBuffer), cmp.Or(err, os.NewSyscallError("write", c.writeErrno))
+			return len(data) - len(c.writeBuffer), cmp.Or(err, c.wrapError("write", os.NewSyscallError("write", c.writeErrno)))
 		}
 	}
 	return len(data), nil

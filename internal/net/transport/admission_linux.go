@@ -76,14 +76,14 @@ func (a *admission) acceptTLS(conn *Conn) error {
 	socket := &gatedConn{Conn: handshakeSocket{Conn: conn.socket, owner: conn}}
 	defer socket.releaseSlot()
 	err := conn.startTLS(socket, tls.Server, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		role, newConfig := RoleClient, a.identity.Member.NewClientAcceptConfig
+		role, getConfig := RoleClient, a.identity.Member.GetClientAcceptConfig
 		for _, memberRole := range memberRoles {
 			if slices.Contains(hello.SupportedProtos, getProtocolName(memberRole)) {
-				role, newConfig = memberRole, a.identity.Member.NewMemberAcceptConfig
+				role, getConfig = memberRole, a.identity.Member.NewMemberAcceptConfig
 			}
 		}
 		err := socket.acquireSlot(a.gates[role], conn.getReceiveIdleTime())
-		return newConfig(), err
+		return getConfig(), err
 	}})
 	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
 		return errors.Join(errTLSRequired, err)

@@ -2,18 +2,16 @@ package transport
 
 import (
 	"crypto/tls"
-	"errors"
 	"net"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/net/rawsocket"
 	"github.com/quorlog/quorlog/internal/security/credentials"
 )
-
-var errGateTimeout = errors.New("too many TLS handshakes are waiting")
 
 // handshakeGate limits the threads that compute handshakes for unauthenticated peers. Thousands of
 // runnable handshakes would otherwise queue in front of heartbeats and appends.
@@ -21,14 +19,26 @@ type handshakeGate struct {
 	// freeSlots has, for each free slot, the time from which it was due to be free.
 	freeSlots chan time.Time
 	pacer     handshakePacer
+	// waitingCount counts the handshakes that wait for a slot. dequeued follows each decrease.
+	waitingCount atomic.Int32
+	dequeued     notify.Signal
 }
 
 func newHandshakeGate() *handshakeGate {
-	gate := &handshakeGate{freeSlots: make(chan time.Time, max(1, budget.GetThreadLimit()/4))}
+	gate := &handshakeGate{freeSlots: make(chan time.Time, max(1, budget.GetThreadLimit()/4)), dequeued: notify.NewSignal()}
 	for range cap(gate.freeSlots) {
 		gate.freeSlots <- time.Time{}
 	}
 	return gate
+}
+
+// waitForShortQueue returns within gateTimeout after the last handshake has arrived. One goroutine may call it.
+func (g *handshakeGate) waitForShortQueue() {
+	// The socket that the caller has just accepted is yet to reach the gate.
+	runtime.Gosched()
+	for int(g.waitingCount.Load()) >= waitingHandshakesPerSlot*cap(g.freeSlots) {
+		<-g.dequeued
+	}
 }
 
 // heldSlot is a slot of gate, which stays unused for delay after its release.
@@ -46,6 +56,9 @@ type gatedConn struct {
 
 // acquireSlot takes the time for which the ClientHello has already waited.
 func (c *gatedConn) acquireSlot(gate *handshakeGate, helloAge time.Duration) error {
+	gate.waitingCount.Add(1)
+	defer gate.dequeued.Notify()
+	defer gate.waitingCount.Add(-1)
 	arrivalTime := time.Now().Add(-helloAge)
 	select {
 	case freeTime := <-gate.freeSlots:
@@ -55,7 +68,7 @@ func (c *gatedConn) acquireSlot(gate *handshakeGate, helloAge time.Duration) err
 		c.slot.Store(&heldSlot{gate, gate.pacer.getDelay(now, min(now.Sub(arrivalTime), now.Sub(freeTime)))})
 		return nil
 	case <-time.After(gateTimeout):
-		return errGateTimeout
+		return ErrServerBusy
 	}
 }
 
@@ -96,7 +109,7 @@ func (l gatedListener) Accept() (net.Conn, error) {
 func NewTLSListener(listener net.Listener, member *credentials.Member) net.Listener {
 	gate := newHandshakeGate()
 	return tls.NewListener(gatedListener{listener}, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		config := member.NewClientAcceptConfig()
+		config := member.GetClientAcceptConfig().Clone()
 		config.MinVersion = tls.VersionTLS12
 		return config, hello.Conn.(*gatedConn).acquireSlot(gate, 0)
 	}})

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/base/notify"
 )
 
 func newPacedGate(hasPendingAppends bool) *handshakeGate {
-	gate := &handshakeGate{freeSlots: make(chan time.Time, 1)}
+	gate := &handshakeGate{freeSlots: make(chan time.Time, 1), dequeued: notify.NewSignal()}
 	gate.freeSlots <- time.Time{}
 	gate.pacer.hasPendingAppends = func() bool { return hasPendingAppends }
 	return gate

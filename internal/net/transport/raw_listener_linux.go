@@ -65,6 +65,28 @@ type fileSocket struct {
 func (s *fileSocket) LocalAddr() net.Addr  { return s.local }
 func (s *fileSocket) RemoteAddr() net.Addr { return s.remote }
 
+// busyRecord is a TLS record with the fatal internalErrorAlert.
+var busyRecord = []byte{21, 3, 3, 0, 2, 2, byte(internalErrorAlert)}
+
+// closeIfStale closes a socket whose peer has left, and refuses one that has waited over maxListenQueueWait with ErrServerBusy.
+func (s *fileSocket) closeIfStale() (isStale bool) {
+	if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if isStale = rawsocket.HasPeerClosed(descriptor); !isStale && rawsocket.GetReceiveIdleTime(descriptor) > maxListenQueueWait {
+				// With an unread ClientHello, Close would reset the connection, and some kernels then discard the alert.
+				var clientHello [2048]byte
+				_, _ = rawsocket.ReadStream(descriptor, clientHello[:])
+				_, _ = rawsocket.WriteChunk(descriptor, busyRecord)
+				isStale = true
+			}
+		})
+	}
+	if isStale {
+		_ = s.Close()
+	}
+	return isStale
+}
+
 func (s *fileSocket) SetLinger(seconds int) error {
 	raw, err := s.SyscallConn()
 	if err != nil {

@@ -27,6 +27,8 @@ type receiver struct {
 	// recycled is nil, or holds the last frame and pending. See RecycleReads.
 	recycled      *recycle.Buffer
 	recyclesReads bool
+	// scratch, unless nil, holds them instead, so that a frame which is refused at once causes no garbage.
+	scratch *scratchBuffer
 
 	scratchReader scratchReader
 	// readSlots is nil unless SetReadSlots was called.
@@ -53,15 +55,27 @@ func (c *Conn) SetReceiveLimit(payloadBytes int) { c.receiver.payloadLimit = pay
 
 // CopyNextFrames gives each of the next frames its own allocation. Frames otherwise share that of their
 // read, so a request that waits would keep up to 256 KiB of refused ones in memory, which no queue counts.
-// A server calls it, from any goroutine, whenever it refuses a request.
+// A server calls it, from any goroutine, whenever it refuses a request. After RecycleReads, only RetainFrame copies.
 func (c *Conn) CopyNextFrames() { c.receiver.remainingCopiedBytes.Store(copiedFrameBytes) }
 
 // RecycleReads makes each later frame valid only until the next Receive, unless RetainFrame is called for it.
 // Only the receiving goroutine may call the two.
 func (c *Conn) RecycleReads() { c.receiver.recyclesReads = true }
 
-// RetainFrame keeps the last frame valid until the result is released. The result may be nil.
-func (c *Conn) RetainFrame() *recycle.Buffer { return c.receiver.recycled.Retain() }
+// RetainFrame keeps last, the result of Receive, valid until memory is released. It may move the payload, and memory may be nil.
+func (c *Conn) RetainFrame(last *Frame) (memory *recycle.Buffer) {
+	r := &c.receiver
+	switch isShared := r.allocatedBytes > frameHeaderBytes+len(last.Payload); {
+	case r.scratch == nil && (!isShared || r.remainingCopiedBytes.Load() <= 0):
+		return r.recycled.Retain()
+	case len(last.Payload) > recycle.MaxBytes:
+		last.Payload = slices.Clone(last.Payload)
+	default:
+		memory = recycle.GetBuffer(len(last.Payload))
+		last.Payload = slices.Clip(append(memory.Bytes[:0], last.Payload...))
+	}
+	return memory
+}
 
 // HasBufferedFrame reports whether Receive would return without reading the socket.
 // Receivers use it to flush once for all frames of one read.
@@ -93,7 +107,7 @@ func (c *Conn) receiveFrame() (Frame, error) {
 			}
 			return parseFrame(r.takePending(length))
 		}
-		if len(r.pending) == 0 {
+		if r.returnScratch(); len(r.pending) == 0 {
 			r.replaceRecycled(nil)
 		} else if !r.reserveMemory(length) {
 			return Frame{}, budget.ErrMemoryExhausted
@@ -124,7 +138,7 @@ func (r *receiver) takePending(length int) (encoded []byte) {
 		r.pending = nil
 	}
 	if r.remainingCopiedBytes.Load() > 0 {
-		if r.remainingCopiedBytes.Add(-int64(length)); r.allocatedBytes > length {
+		if r.remainingCopiedBytes.Add(-int64(length)); r.allocatedBytes > length && !r.recyclesReads {
 			encoded = slices.Clone(encoded)
 		}
 	}
@@ -160,15 +174,23 @@ func (r *receiver) reallocatePending(read func([]byte) (int, error)) error {
 	if err != nil {
 		return err
 	}
-	defer scratch.returnToPool()
 	length := len(r.pending) + len(data)
+	// The start of a large frame would be copied again with each read.
+	if r.recyclesReads && r.remainingCopiedBytes.Load() > 0 && length <= len(scratch.bytes) && getFrameLength(r.pending) <= recycle.MaxBytes {
+		copy(scratch.bytes[len(r.pending):], data)
+		copy(scratch.bytes, r.pending)
+		r.pending, r.scratch = scratch.bytes[:length:length], scratch
+		r.replaceRecycled(nil)
+		return nil
+	}
+	defer scratch.returnToPool()
 	r.allocatedBytes = max(length, min(getFrameLength(r.pending), growthFactor*length))
 	if len(r.pending) == 0 {
 		r.allocatedBytes += getSpareBytes(data)
 	}
 	var recycled *recycle.Buffer
 	var memory []byte
-	if r.recyclesReads && r.allocatedBytes <= recycle.MaxBytes && r.remainingCopiedBytes.Load() <= 0 {
+	if r.recyclesReads && r.allocatedBytes <= recycle.MaxBytes {
 		recycled = recycle.GetBuffer(r.allocatedBytes)
 		memory = recycled.Bytes[:0:r.allocatedBytes]
 	} else {
@@ -177,6 +199,15 @@ func (r *receiver) reallocatePending(read func([]byte) (int, error)) error {
 	r.pending = append(append(memory, r.pending...), data...)
 	r.replaceRecycled(recycled)
 	return nil
+}
+
+// returnScratch first copies the incomplete frame, if there is one.
+func (r *receiver) returnScratch() {
+	if r.scratch != nil {
+		r.pending, r.allocatedBytes = slices.Clip(slices.Clone(r.pending)), len(r.pending)
+		r.scratch.returnToPool()
+		r.scratch = nil
+	}
 }
 
 func (r *receiver) replaceRecycled(next *recycle.Buffer) {

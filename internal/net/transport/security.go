@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,12 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/security/credentials"
 )
+
+// ErrServerBusy is the error of a dial that the server has refused because it has no time for the TLS handshake.
+var ErrServerBusy = errors.New("too many TLS handshakes are waiting at the server")
+
+// internalErrorAlert is how crypto/tls sends ErrServerBusy.
+const internalErrorAlert tls.AlertError = 80
 
 // Security holds the credentials of an Identity. With the zero value, connections have no TLS.
 // The exported fields are immutable.
@@ -54,6 +61,10 @@ func (s *Security) dialTLS(conn *Conn) (token string, err error) {
 	err = conn.startTLS(conn.socket, tls.Client, config)
 	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
 		return "", errors.New("the server does not use TLS; start it with --credentials, or connect without credentials")
+	}
+	// crypto/tls exports no type for a received alert.
+	if remote, isRemote := errors.AsType[*net.OpError](err); isRemote && remote.Err.Error() == internalErrorAlert.Error() {
+		return "", ErrServerBusy
 	}
 	return token, err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 const handshakeTimeout = 10 * time.Second
@@ -35,13 +36,21 @@ func Serve(ctx context.Context, tcpListener net.Listener, identity *Identity, ha
 	})
 	admission := newAdmission(identity)
 	handlers = addStripeHandlers(handlers)
+	// A connection in the listen queue costs no CPU time. Only a gateway may leave clients there, because the members behind them wait too.
+	isQueuedInKernel := identity.getRole() == service.RoleGateway
 	for {
 		socket, err := listener.acceptSocket()
 		if err != nil {
 			return
 		}
+		if isQueuedInKernel && socket.closeIfStale() {
+			continue
+		}
 		accepted := reserveDescriptor(socket)
 		goroutines.Go(func() { accepted.serveConn(ctx, admission, handlers) })
+		if isQueuedInKernel {
+			admission.gates[RoleClient].waitForShortQueue()
+		}
 	}
 }
 

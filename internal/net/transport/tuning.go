@@ -11,6 +11,10 @@ const (
 	// gateTimeout is below the dial timeouts. A longer queue would spend all its time on handshakes
 	// whose dialers have left.
 	gateTimeout = time.Second
+	// A gateway accepts no connection while waitingHandshakesPerSlot clients wait for each slot of the gate.
+	waitingHandshakesPerSlot = 4
+	// maxListenQueueWait leaves a client half of its 4 s for the handshake and the discovery.
+	maxListenQueueWait = 2 * time.Second
 	// UntrustedClosePeriod spreads the redials that follow the removal of a CA, which ends every older connection.
 	UntrustedClosePeriod = 3 * time.Second
 	// mismatchRetention exceeds the longest redial delay of a member.

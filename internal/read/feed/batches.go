@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/ballast"
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
@@ -172,4 +174,13 @@ func (l *Log) readRemote(ctx context.Context, request fetchRequest) ([]event.Bat
 func (l *Log) fetchUnshared(ctx context.Context, request fetchRequest) ([]event.Batch, error) {
 	result, err := l.fetcher.fetchChunk(ctx, request)
 	return result.batches, err
+}
+
+// readForReader is a paced readQuery. With feedplan.IsolationTimeout it fails once the member counts as partitioned.
+func (l *Log) readForReader(ctx context.Context, request fetchRequest, retryTimeout time.Duration) ([]event.Batch, error) {
+	batches, err := l.readQuery(ctx, request, retryTimeout)
+	if l.config.Role == service.RoleFollower {
+		ballast.ObserveBytes(feedplan.CountBytes(batches))
+	}
+	return batches, err
 }

@@ -88,6 +88,29 @@ func TestCatchUpSurvivesFailingSourcesWithoutLeader(t *testing.T) {
 	}
 }
 
+// The backoffs allow 12 attempts for each source within testTimeout.
+func TestFetchesFromTheLeaderDoNotWaitForUnreachableSources(t *testing.T) {
+	t.Parallel()
+	const fetchCount = 100
+	c := startCluster(t, 4, 64<<10)
+	c.commitBatches(fetchCount, 1, 50)
+	for _, source := range c.replicas[1:] {
+		source.isSilent.Store(true)
+	}
+	receiver := c.startMember(service.RoleVoter, "voter-5")
+	for index := range event.Index(fetchCount) {
+		request := newLogPositionRequest(index+1, c.getLogPosition())
+		request.priority = feedplan.PriorityCatchUp
+		_, err := receiver.fetcher.fetchChunk(c.ctx, request)
+		requireNoError(t, err)
+	}
+	for _, source := range c.replicas[1:] {
+		if connCount := source.fetchConnCount.Load(); connCount > fetchCount/2 {
+			t.Errorf("%s got %d connections for %d fetches, expected at most half as many", source.Name, connCount, fetchCount)
+		}
+	}
+}
+
 func TestCatchUpEndsWhileLogGrows(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 64<<10)

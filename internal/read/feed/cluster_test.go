@@ -137,8 +137,9 @@ func (c *testCluster) startMember(role service.Role, name string) *testMember {
 	m.Log = New(config)
 	ctx, cancel := context.WithCancel(c.ctx)
 	var serving sync.RWMutex
-	injectFaults := func(handler transport.Handler) transport.Handler {
+	injectFaults := func(connCount *atomic.Int32, handler transport.Handler) transport.Handler {
 		return func(conn *transport.Conn) {
+			connCount.Add(1)
 			defer context.AfterFunc(ctx, conn.Abort)()
 			if m.isSilent.Load() || ctx.Err() != nil {
 				<-conn.Context().Done()
@@ -150,14 +151,8 @@ func (c *testCluster) startMember(role service.Role, name string) *testMember {
 		}
 	}
 	handlers := transport.Handlers{
-		transport.ChannelFetch: injectFaults(func(conn *transport.Conn) {
-			m.fetchConnCount.Add(1)
-			m.ServeFetches(conn)
-		}),
-		transport.ChannelFeed: injectFaults(func(conn *transport.Conn) {
-			m.feedConnCount.Add(1)
-			m.ServeFeed(conn)
-		}),
+		transport.ChannelFetch: injectFaults(&m.fetchConnCount, m.ServeFetches),
+		transport.ChannelFeed:  injectFaults(&m.feedConnCount, m.ServeFeed),
 	}
 	var goroutines sync.WaitGroup
 	// A stopped member resets its connections but keeps its port, which its peers still dial
@@ -321,7 +316,7 @@ func (c *testCluster) startTail(m *testMember, from, end event.Offset) <-chan er
 	errComplete := errors.New("complete")
 	result := make(chan error, 1)
 	go func() {
-		err := m.Tail(c.ctx, from, func(page service.Page) error {
+		err := service.DeliverPages(m.OpenTail(c.ctx, from), func(page service.Page) error {
 			if page.From != from {
 				return fmt.Errorf("the page starts at offset %d, expected %d", page.From, from)
 			}

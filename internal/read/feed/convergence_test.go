@@ -28,7 +28,7 @@ func (c *testCluster) isNearLogPosition(offset event.Offset) bool {
 
 func tailToLogPosition(c *testCluster, m *testMember) (offset event.Offset, err error) {
 	errComplete := errors.New("complete")
-	err = m.Tail(c.ctx, 0, func(page service.Page) error {
+	err = service.DeliverPages(m.OpenTail(c.ctx, 0), func(page service.Page) error {
 		if offset = page.NextOffset; c.isNearLogPosition(offset) {
 			return errComplete
 		}

@@ -9,11 +9,18 @@ import (
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
+// fetchServer answers other members' fetches.
+type fetchServer struct {
+	log *Log
+	// gate paces the replies.
+	gate *gate
+}
+
 // ServeFetches is the handler of transport.ChannelFetch. It needs no leader. It answers from
 // memory and from the Store and never asks another member, so requests cannot form a cycle.
 func (l *Log) ServeFetches(conn *transport.Conn) {
 	for {
-		if err := l.serveExchange(conn); err != nil {
+		if err := l.fetchServer.serveExchange(conn); err != nil {
 			l.config.Logger.Debug("fetch connection ended", "receiver", conn.Peer().Name, "error", err)
 			return
 		}
@@ -29,7 +36,7 @@ func receivePayload(conn *transport.Conn, expected transport.Kind) ([]byte, erro
 	return frame.Payload, err
 }
 
-func (l *Log) serveExchange(conn *transport.Conn) error {
+func (s *fetchServer) serveExchange(conn *transport.Conn) error {
 	if err := conn.WaitForQueue(conn.Context(), 0); err != nil {
 		return err
 	}
@@ -45,12 +52,12 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(conn.Context(), arrivalTimeout)
-	memory, err := l.awaitMemory(ctx, request.Query)
+	memory, err := s.log.awaitMemory(ctx, request.Query)
 	cancel()
-	if archive := l.findArchive(request.Start); archive != nil && err == nil && memory.batches == nil && request.MaxBytes > 0 {
+	if archive := s.log.findArchive(request.Start); archive != nil && err == nil && memory.batches == nil && request.MaxBytes > 0 {
 		// The archive is read first, so that its latency occupies no send window.
-		if memory.batches = l.readArchiveForPeer(conn, archive, request.Query); memory.batches == nil {
-			return conn.Send(kindReply, l.buildReply(nil).encode()...)
+		if memory.batches = s.log.readArchiveForPeer(conn, archive, request.Query); memory.batches == nil {
+			return conn.Send(kindReply, s.buildReply(nil).encode()...)
 		}
 	}
 	isSmall := memory.batches != nil && feedplan.CountBytes(memory.batches) <= feedplan.MinWindowBytes
@@ -61,46 +68,46 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 		return err
 	case request.MaxBytes == 0:
 	case request.priority == feedplan.PriorityUrgent || isSmall:
-		batches = l.readForPeer(conn, request.Query, memory)
+		batches = s.readForPeer(conn, request.Query, memory)
 	case request.priority >= feedplan.PriorityCatchUp:
 		// The window is often one reply, and the link would be idle while that reply is read from disk.
-		if memory.batches = l.readForPeer(conn, request.Query, memory); memory.batches != nil {
-			return l.sendPacedReply(conn, request, memory)
+		if memory.batches = s.readForPeer(conn, request.Query, memory); memory.batches != nil {
+			return s.sendPacedReply(conn, request, memory)
 		}
 	default:
-		return l.sendPacedReply(conn, request, memory)
+		return s.sendPacedReply(conn, request, memory)
 	}
-	return conn.Send(kindReply, l.buildReply(batches).encode()...)
+	return conn.Send(kindReply, s.buildReply(batches).encode()...)
 }
 
-func (l *Log) buildReply(batches []event.Batch) fetchReply {
-	return fetchReply{logPosition: l.LogPosition(), batches: batches}
+func (s *fetchServer) buildReply(batches []event.Batch) fetchReply {
+	return fetchReply{logPosition: s.log.LogPosition(), batches: batches}
 }
 
 // readForPeer returns the batches from memory or else from the Store, or nil.
-func (l *Log) readForPeer(conn *transport.Conn, query feedplan.Query, memory memoryResult) []event.Batch {
+func (s *fetchServer) readForPeer(conn *transport.Conn, query feedplan.Query, memory memoryResult) []event.Batch {
 	if memory.batches != nil {
 		return memory.batches
 	}
 	ctx, cancel := context.WithTimeout(conn.Context(), feedplan.IsolationTimeout)
 	defer cancel()
 	select {
-	case batches := <-l.startStoreRead(ctx, query):
+	case batches := <-s.log.startStoreRead(ctx, query):
 		return batches
 	case <-ctx.Done():
 		return nil
 	}
 }
 
-func (l *Log) sendPacedReply(conn *transport.Conn, request fetchRequest, memory memoryResult) error {
-	reservation := l.sendGate.requestPermit(request, request.MaxBytes)
+func (s *fetchServer) sendPacedReply(conn *transport.Conn, request fetchRequest, memory memoryResult) error {
+	reservation := s.gate.requestPermit(request, request.MaxBytes)
 	defer reservation.release()
 	if err := awaitPermit(conn, reservation); err != nil {
 		return err
 	}
 	grantTime := time.Now()
 	defer time.AfterFunc(permitTimeout, reservation.release).Stop()
-	reply := l.buildReply(l.readForPeer(conn, request.Query, memory))
+	reply := s.buildReply(s.readForPeer(conn, request.Query, memory))
 	if reply.batches == nil {
 		return conn.Send(kindReply, reply.encode()...)
 	}
@@ -120,9 +127,9 @@ func (l *Log) sendPacedReply(conn *transport.Conn, request fetchRequest, memory 
 	if _, err := receivePayload(conn, kindAcknowledge); err != nil {
 		return err
 	}
-	l.sendGate.observeTransfer(feedplan.Transfer{
+	s.gate.observeTransfer(feedplan.Transfer{
 		Peer: conn.Peer().Name, ByteCount: feedplan.CountBytes(reply.batches),
-		Duration: time.Since(grantTime), RoundTrip: roundTrip, IsCommitSlow: l.isCommitSlow(request.priority),
+		Duration: time.Since(grantTime), RoundTrip: roundTrip, IsCommitSlow: s.log.isCommitSlow(request.priority),
 		MinWindowBytes: request.priority.GetMinSendWindow(),
 	})
 	return nil

@@ -164,7 +164,7 @@ func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, req
 func (f *fetcher) decideHedge(silent, next feedplan.Source, wait feedplan.FetchWait) time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.hedger.DecideHedge(wait, f.selector.HasFailed(clock.Now(), silent.Name), next.IsLeader)
+	return f.hedger.DecideHedge(wait, f.selector.IsSilenceExpected(clock.Now(), silent.Name, next.Name), next.IsLeader)
 }
 
 // askForBatches is askSource that requires the selected batches and records the source's health.
@@ -188,13 +188,16 @@ func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, req
 	} else if result.err == nil {
 		result.err = checkSelection(request.Query, result.batches)
 	}
-	f.log.recordSourceResult(source.Endpoint, result.err)
+	f.log.exclusions.recordResult(source.Endpoint, result.err)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if result.err == nil {
+	switch {
+	case result.err == nil:
 		f.selector.ObserveSuccess(source.Name)
 		f.hedger.ObserveExchange(answerTime, longestGap)
-	} else if ctx.Err() == nil || f.hedger.IsLate(wait) {
+	case wait.IsUnreachable():
+		f.selector.ObserveUnreachable(clock.Now(), source.Name)
+	case ctx.Err() == nil || f.hedger.IsLate(wait):
 		f.selector.ObserveFailure(clock.Now(), source.Name)
 	}
 	return result

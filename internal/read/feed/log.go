@@ -64,16 +64,13 @@ type Log struct {
 	storedIndex atomic.Uint64
 	store       *storeReader
 	fetcher     *fetcher
-	sendGate    *gate
-	// pageSlots bounds the pages that are being assembled from cold batches. No slot waits for a reader.
-	pageSlots *semaphore.Weighted
+	fetchServer fetchServer
+	pages       pageReader
+	exclusions  sourceExclusions
 	// readAheadBudget is only ever tried, so a slow reader that holds a part of it blocks nobody.
 	readAheadBudget *semaphore.Weighted
-	prefetcher      prefetcher
 	sharedFetcher   sharedFetcher
 	catchUpProgress atomic.Pointer[service.CatchUpProgress]
-	// storedEventBytes is the mean of the latest page. It sizes the next page's first query.
-	storedEventBytes atomic.Int64
 
 	// proposedTrim is the latest trim record that has arrived, or nil.
 	proposedTrim atomic.Pointer[proposedTrim]
@@ -84,9 +81,8 @@ type Log struct {
 	confirmSignal, selectSignal notify.Signal
 
 	// mutex guards the fields below. It is never held during I/O.
-	mutex          sync.Mutex
-	view           *feedplan.View
-	foreignSources feedplan.ForeignSources
+	mutex sync.Mutex
+	view  *feedplan.View
 	// changed, unless nil, is closed when the view next changes.
 	changed chan struct{}
 	// confirmTime is when the leader last answered a confirmation, and confirmStartTime when that one began.
@@ -110,8 +106,7 @@ func New(config Config) *Log {
 	l := &Log{
 		config:          config,
 		store:           newStoreReader(config.Store, config.Logger),
-		sendGate:        newGate(budgetBytes),
-		pageSlots:       semaphore.NewWeighted(int64(budgetBytes / feedplan.ChunkBytes)),
+		exclusions:      sourceExclusions{logger: config.Logger},
 		readAheadBudget: semaphore.NewWeighted(int64(budgetBytes)),
 		confirmSignal:   notify.NewSignal(),
 		selectSignal:    notify.NewSignal(),
@@ -119,7 +114,9 @@ func New(config Config) *Log {
 	}
 	l.fetcher = &fetcher{log: l, pool: connectionPool{dialer: config.Dialer}, gate: newGate(budgetBytes), hedger: feedplan.NewHedger()}
 	l.fetcher.affinity = newArchiveAffinity()
-	l.prefetcher = prefetcher{budget: l.readAheadBudget, readSpan: l.readSpan, pages: make(map[offsetSpan]*prefetchedPage)}
+	l.fetchServer = fetchServer{log: l, gate: newGate(budgetBytes)}
+	l.pages.log, l.pages.slots = l, semaphore.NewWeighted(int64(budgetBytes/feedplan.ChunkBytes))
+	l.pages.prefetcher = prefetcher{budget: l.readAheadBudget, readSpan: l.pages.readSpan, pages: make(map[offsetSpan]*prefetchedPage)}
 	l.sharedFetcher = sharedFetcher{fetchBatches: l.fetchUnshared, maxBytes: budgetBytes}
 	l.SetStoredIndex(config.Committed.Index)
 	return l
@@ -141,6 +138,13 @@ func (l *Log) LogPosition() event.LogPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.view.LogPosition()
+}
+
+// IsCold reports whether offset precedes the batches in memory.
+func (l *Log) IsCold(offset event.Offset) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return offset < l.view.Base().EndOffset
 }
 
 // CountChildren returns the number of feeds that this member sends.
@@ -177,8 +181,8 @@ func (l *Log) CheckDivergence() error {
 
 func (l *Log) appendBatches(batches []event.Batch) (err error) {
 	l.observeTrimRecords(batches)
-	l.sendGate.observeCommit(feedplan.CountBytes(batches))
-	isFetchTrafficNegligible := l.sendGate.isTrafficNegligible() && l.fetcher.gate.isTrafficNegligible()
+	l.fetchServer.gate.observeCommit(feedplan.CountBytes(batches))
+	isFetchTrafficNegligible := l.fetchServer.gate.isTrafficNegligible() && l.fetcher.gate.isTrafficNegligible()
 	l.updateView(func(now clock.Instant) {
 		if err = l.view.Append(now, batches); err != nil {
 			return
@@ -284,9 +288,6 @@ func (l *Log) getTopology() feedplan.Topology {
 			topology.ZoneFollowers = placement.GroupEndpointsByZone(service.RoleFollower)[topology.Zone]
 		}
 	}
-	now := clock.Now()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	topology.Voters, topology.Followers = l.foreignSources.RemoveExcluded(now, topology.Voters), l.foreignSources.RemoveExcluded(now, topology.Followers)
+	topology.Voters, topology.Followers = l.exclusions.removeExcluded(topology.Voters), l.exclusions.removeExcluded(topology.Followers)
 	return topology
 }

@@ -40,7 +40,7 @@ func (l *Log) Read(ctx context.Context, request service.ReadRequest) (service.Pa
 	}
 	page := service.Page{From: from, NextOffset: from, EndOffset: logPosition.EndOffset, EndTimestamp: logPosition.Timestamp, IsLeaderRead: read.IsLeaderRead}
 	if from < logPosition.EndOffset && !request.OmitsEvents {
-		if page.Batches, page.NextOffset, err = l.readPage(ctx, from, request.Limit, logPosition); err != nil {
+		if page.Batches, page.NextOffset, err = l.pages.readPage(ctx, from, request.Limit, logPosition); err != nil {
 			return service.Page{}, l.convertReadError(err)
 		}
 	}

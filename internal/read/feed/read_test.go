@@ -179,7 +179,7 @@ func TestTailEndsOnlyWhenCutOff(t *testing.T) {
 		t.Parallel()
 		c := startCluster(t, 1, 1<<20)
 		errComplete, emptyPageCount := errors.New("complete"), 0
-		err := c.startMember(service.RoleGateway, "gateway-1").Tail(c.ctx, 0, func(service.Page) error {
+		err := service.DeliverPages(c.startMember(service.RoleGateway, "gateway-1").OpenTail(c.ctx, 0), func(service.Page) error {
 			if emptyPageCount++; emptyPageCount == 7 {
 				return errComplete
 			}
@@ -199,7 +199,7 @@ func TestBlockedReadersDelayNoOtherReader(t *testing.T) {
 	blocked := make(chan struct{})
 	for range 8 {
 		go func() {
-			_ = gateway.Tail(c.ctx, 0, func(page service.Page) error {
+			_ = service.DeliverPages(gateway.OpenTail(c.ctx, 0), func(page service.Page) error {
 				if page.From > 0 {
 					blocked <- struct{}{}
 					<-c.ctx.Done()

@@ -124,7 +124,7 @@ func (l *Log) VerifySource(ctx context.Context, source service.Endpoint, getAnch
 	if err == nil {
 		err = l.proveLogPosition(ctx, source, stated.logPosition, getAnchor)
 	}
-	l.recordSourceResult(source, err)
+	l.exclusions.recordResult(source, err)
 	return err
 }
 
@@ -211,39 +211,4 @@ func (l *Log) confirmAtLeast(ctx context.Context, index event.Index) (event.LogP
 		err = fmt.Errorf("%w: the source has batch %d, but the leader's log ends at %d", feedplan.ErrHistoryMismatch, index, confirmed.Index)
 	}
 	return confirmed, err
-}
-
-// recordSourceResult takes the result of a proof, or any error of source.
-func (l *Log) recordSourceResult(source service.Endpoint, err error) {
-	if err != nil {
-		logSourceError(l.config.Logger, source, err)
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if err == nil {
-		l.foreignSources.RemoveSource(source)
-	} else if errors.Is(err, feedplan.ErrHistoryMismatch) || errors.Is(err, transport.ErrClusterMismatch) {
-		l.foreignSources.ObserveMismatch(clock.Now(), source)
-	}
-}
-
-// ObserveRestart ends the exclusion of source, whose data directory may have been corrected.
-func (l *Log) ObserveRestart(source service.Endpoint) { l.recordSourceResult(source, nil) }
-
-// IsForeign reports whether source has recently been shown to hold another history.
-func (l *Log) IsForeign(source service.Endpoint) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.foreignSources.IsExcluded(clock.Now(), source)
-}
-
-// ListSourceWarnings names the members that are avoided because they hold another history.
-func (l *Log) ListSourceWarnings() (warnings []string) {
-	endpoints := slices.Concat(l.config.ListEndpoints(service.RoleVoter), l.config.ListEndpoints(service.RoleFollower))
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, source := range l.foreignSources.ListReported(clock.Now(), endpoints) {
-		warnings = append(warnings, service.DescribeForeignMember(source))
-	}
-	return warnings
 }

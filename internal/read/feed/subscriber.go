@@ -110,7 +110,7 @@ func (s *subscriber) runReceiver(ctx context.Context, r *receiver) {
 		}
 	}
 	subscription, _ := r.getSubscription()
-	s.log.recordSourceResult(subscription.Source, err)
+	s.log.exclusions.recordResult(subscription.Source, err)
 	s.mutex.Lock()
 	s.selector.ObserveFailure(clock.Now(), subscription.ID)
 	s.mutex.Unlock()
@@ -200,7 +200,7 @@ func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subs
 			return err
 		}
 		if s.observeFrame(subscription.ID, logPosition.Index, batches != nil) && !isVerified {
-			l.recordSourceResult(subscription.Source, nil)
+			l.exclusions.recordResult(subscription.Source, nil)
 		}
 	}
 }

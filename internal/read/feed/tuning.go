@@ -77,7 +77,7 @@ const (
 	uncompressedPageBytes = 4 * pageBytes
 	// fullPageBytes ends a page, because the remainder is too small for another query.
 	fullPageBytes = pageBytes * 7 / 8
-	// assumedEventBytes substitutes for Log.storedEventBytes before the first read.
+	// assumedEventBytes substitutes for pageReader.storedEventBytes before the first read.
 	assumedEventBytes = 640
 	// refreshTimeout bounds the optional confirmation before a gateway's follower read.
 	refreshTimeout = 250 * time.Millisecond

@@ -3,7 +3,6 @@ package keyindex
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,8 +15,6 @@ import (
 
 // estimatedEntryBytes is reserved for each entry of a table. Distinct keys take 7.5 bytes, and repeated ones less.
 const estimatedEntryBytes = 8
-
-var errTableComplete = errors.New("the table is complete")
 
 // followLog indexes new events, starting with live, until ctx ends.
 func (x *Index) followLog(ctx context.Context, live *table) {
@@ -54,32 +51,40 @@ func (x *Index) followLog(ctx context.Context, live *table) {
 
 // fillTable reads the log until filled is complete. After an error, another call continues.
 func (x *Index) fillTable(ctx context.Context, filled *table) error {
-	err := x.log.Tail(ctx, filled.indexedEnd, func(page service.Page) error {
+	for {
+		err := x.addPages(ctx, filled)
+		startOffset, isTrimmed := service.GetStartOffset(err)
+		if !isTrimmed {
+			return err
+		}
+		if filled.skipTo(startOffset); filled.isComplete() {
+			return nil
+		}
+	}
+}
+
+// addPages returns nil once filled is complete.
+func (x *Index) addPages(ctx context.Context, filled *table) error {
+	tail := x.log.OpenTail(ctx, filled.indexedEnd)
+	defer tail.Close()
+	for {
+		page, err := tail.NextPage()
+		if err != nil {
+			return err
+		}
 		for _, batch := range page.Batches {
-			if err := filled.addBatch(batch); err != nil {
+			if err := filled.addBatch(batch); err != nil || filled.isComplete() {
 				return err
-			}
-			if filled.isComplete() {
-				return errTableComplete
 			}
 		}
 		if x.log.IsCold(page.NextOffset) {
-			return x.scheduler.WaitForBudget(ctx, background.Step{Class: background.ClassKeyIndexScan, ByteCount: page.CountUncompressedBytes()})
-		}
-		if page.NextOffset >= page.EndOffset {
+			if err := x.scheduler.WaitForBudget(ctx, background.Step{Class: background.ClassKeyIndexScan, ByteCount: page.CountUncompressedBytes()}); err != nil {
+				return err
+			}
+		} else if page.NextOffset >= page.EndOffset {
 			notify.Sleep(ctx, liveInterval)
 		}
-		return nil
-	})
-	if startOffset, isTrimmed := service.GetStartOffset(err); isTrimmed {
-		if filled.skipTo(startOffset); !filled.isComplete() {
-			return x.fillTable(ctx, filled)
-		}
-		return nil
-	} else if errors.Is(err, errTableComplete) {
-		return nil
 	}
-	return err
 }
 
 func (x *Index) estimateRunBytes(entryCount int) int64 {

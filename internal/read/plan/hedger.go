@@ -14,6 +14,9 @@ type FetchWait struct {
 	HasAnswered bool
 }
 
+// IsUnreachable reports whether a source whose attempt ended after this wait seems to have no path to this member.
+func (w FetchWait) IsUnreachable() bool { return !w.HasAnswered && w.Silence >= unreachableSilence }
+
 // Hedger decides when a fetch request also goes to the next source. Its models are fitted to the
 // exchanges that succeeded at any source, so a source is late in comparison with the others.
 type Hedger struct {

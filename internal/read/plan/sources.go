@@ -19,6 +19,8 @@ type Source struct {
 type sourceBackoff struct {
 	duration time.Duration
 	endTime  clock.Instant
+	// isUnreachable is true if the source sent no frame in its last attempt. It outlasts endTime.
+	isUnreachable bool
 }
 
 // sourceLoad describes this member's requests to one source.
@@ -51,7 +53,8 @@ type SourceSelector struct {
 }
 
 // RankSources lists the sources for one request: followers, which are off the commit path; then
-// non-leader voters; then those of both that failed recently; and last the leader. Within a role, the own zone is first.
+// non-leader voters; then those of both that failed recently; and then the leader. Within a role, the own zone is first.
+// A source that is unreachable follows the leader until its backoff ends, because every request would otherwise wait for it.
 func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Source {
 	s.requestCount++
 	followers, failedFollowers := s.splitFailed(now, topology.listOtherFollowers())
@@ -62,11 +65,17 @@ func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Sou
 	voters, failedVoters := s.splitFailed(now, voters)
 	endpoints := slices.Concat(s.sortWithinZones(followers, topology.ZoneFollowers), s.sortWithinZones(voters, topology.ZoneVoters),
 		s.sortByBacklog(failedFollowers), s.sortByBacklog(failedVoters), leader)
-	sources := make([]Source, len(endpoints))
+	sources := make([]Source, 0, len(endpoints))
+	var unreachable []Source
 	for i, endpoint := range endpoints {
-		sources[i] = Source{Endpoint: endpoint, IsLeader: i >= len(endpoints)-len(leader)}
+		source := Source{Endpoint: endpoint, IsLeader: i >= len(endpoints)-len(leader)}
+		if !source.IsLeader && s.HasFailed(now, source.Name) && s.isUnreachable(source.Name) {
+			unreachable = append(unreachable, source)
+		} else {
+			sources = append(sources, source)
+		}
 	}
-	return sources
+	return append(sources, unreachable...)
 }
 
 // RankRole lists all other voters or followers in rotation; then those that failed recently; and last the leader.
@@ -114,6 +123,14 @@ func (s *SourceSelector) HasFailed(now clock.Instant, name string) bool {
 	return now < s.backoffs[name].endTime
 }
 
+func (s *SourceSelector) isUnreachable(name string) bool { return s.backoffs[name].isUnreachable }
+
+// IsSilenceExpected reports whether a request should go on to next without a full timeout for silent.
+// Unreachable sources whose backoffs have ended are tried together, and so share one timeout.
+func (s *SourceSelector) IsSilenceExpected(now clock.Instant, silent, next string) bool {
+	return s.HasFailed(now, silent) || s.isUnreachable(silent) && s.isUnreachable(next)
+}
+
 // BeginRequest records that a request to a source is open until EndRequest.
 func (s *SourceSelector) BeginRequest(now clock.Instant, name string) OpenRequest {
 	if s.loads == nil {
@@ -139,7 +156,7 @@ func (s *SourceSelector) EndRequest(now clock.Instant, request OpenRequest, hasB
 	s.loads[request.sourceName] = load
 }
 
-// ObserveFailure records that a source was unreachable, was silent or lacked the batches.
+// ObserveFailure records that a source refused the connection, was late or lacked the batches.
 // Concurrent requests that fail together count once.
 func (s *SourceSelector) ObserveFailure(now clock.Instant, name string) {
 	if s.HasFailed(now, name) {
@@ -151,6 +168,14 @@ func (s *SourceSelector) ObserveFailure(now clock.Instant, name string) {
 	maps.DeleteFunc(s.backoffs, func(_ string, previous sourceBackoff) bool { return now.Sub(previous.endTime) > backoffRetention })
 	duration := failedSourceBackoff.GetDelay(s.backoffs[name].duration)
 	s.backoffs[name] = sourceBackoff{duration: duration, endTime: now.Add(duration)}
+}
+
+// ObserveUnreachable is ObserveFailure for a source whose last FetchWait was IsUnreachable.
+func (s *SourceSelector) ObserveUnreachable(now clock.Instant, name string) {
+	s.ObserveFailure(now, name)
+	backoff := s.backoffs[name]
+	backoff.isUnreachable = true
+	s.backoffs[name] = backoff
 }
 
 // ObserveSuccess records that a source returned batches.

@@ -1,6 +1,7 @@
 package feedplan
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -16,6 +17,25 @@ func TestBackoffsOfDepartedSourcesAreRemoved(t *testing.T) {
 	if count, maxCount := len(selector.backoffs), 2*int(backoffRetention.Seconds()); count > maxCount {
 		t.Errorf("%d backoffs remain, expected at most %d", count, maxCount)
 	}
+}
+
+func TestUnreachableSourcesFollowTheLeaderUntilTheirBackoffEnds(t *testing.T) {
+	var selector SourceSelector
+	topology := Topology{Voters: buildEndpoints("v", 4), Leader: "v00"}
+	findLeaderRank := func(now clock.Instant) int {
+		return slices.IndexFunc(selector.RankSources(now, topology), func(source Source) bool { return source.IsLeader })
+	}
+	selector.ObserveFailure(0, "v01")
+	selector.ObserveUnreachable(0, "v02")
+	selector.ObserveUnreachable(0, "v03")
+	requireEqual(t, findLeaderRank(0), 1)
+
+	now := clock.Instant(failedSourceBackoff.Min)
+	requireEqual(t, findLeaderRank(now), 3)
+	requireEqual(t, []bool{selector.IsSilenceExpected(now, "v02", "v03"), selector.IsSilenceExpected(now, "v02", "v01")}, []bool{true, false})
+	selector.ObserveFailure(now, "v02")
+	selector.ObserveUnreachable(now, "v03")
+	requireEqual(t, findLeaderRank(now), 2)
 }
 
 func TestCatchUpFillsLinkDespiteSlowSource(t *testing.T) {

@@ -87,6 +87,8 @@ const (
 	// PendingInterval separates a source's frames while a request waits there, which keeps the
 	// receiver from asking other sources too.
 	PendingInterval = 50 * time.Millisecond
+	// unreachableSilence is below the silence after which the leader is asked, so that it covers every source before the leader.
+	unreachableSilence = 300 * time.Millisecond
 	// failedHedgeDelay replaces the timeout for a source that failed recently.
 	failedHedgeDelay = 20 * time.Millisecond
 )

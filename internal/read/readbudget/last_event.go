@@ -21,7 +21,10 @@ func (r *Reader) readLastEvent(ctx context.Context, request service.ReadRequest)
 	} else if err != nil {
 		return service.Page{}, err
 	}
-	page, err := r.readEventAt(ctx, request, newest.Offset, newest.Version > 0)
+	if newest.Version > 0 {
+		request.Filter.Key = nil // The topic selects the same event, without a search of the index.
+	}
+	page, err := r.readEventAt(ctx, request, newest.Offset)
 	if startOffset, isTrimmed := problem.GetStartOffset(err); isTrimmed {
 		err = problem.NewTrimmedKey(startOffset, newest.Version)
 	}
@@ -29,10 +32,8 @@ func (r *Reader) readLastEvent(ctx context.Context, request service.ReadRequest)
 }
 
 // readEventAt takes the offset of the newest event if that exists, and otherwise one that the log's end has reached.
-func (r *Reader) readEventAt(ctx context.Context, request service.ReadRequest, offset event.Offset, exists bool) (service.Page, error) {
-	if request.From, request.Limit = offset, 1; exists && request.Filter.HasTopic() {
-		request.Filter.Key = nil // The topic selects the same event, without a search of the index.
-	}
+func (r *Reader) readEventAt(ctx context.Context, request service.ReadRequest, offset event.Offset) (service.Page, error) {
+	request.From, request.Limit = offset, 1
 	return r.readPage(ctx, request)
 }
 
@@ -65,5 +66,5 @@ func (r *Reader) searchLastEvent(ctx context.Context, request service.ReadReques
 	if !exists {
 		lastOffset = scan.From
 	}
-	return r.readEventAt(ctx, request, lastOffset, exists)
+	return r.readEventAt(ctx, request, lastOffset)
 }

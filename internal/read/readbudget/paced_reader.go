@@ -11,10 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-var (
-	errTailSuspended = errors.New("the tail waits for its turn")
-	errPacingTimeout = problem.Errorf(problem.Overloaded, "this voter limits reads of old events while it commits appends; read from a follower, or retry later")
-)
+var errPacingTimeout = problem.Errorf(problem.Overloaded, "this voter limits reads of old events while it commits appends; read from a follower, or retry later")
 
 // PacedLog is a log with a known end.
 type PacedLog interface {
@@ -67,37 +64,42 @@ func (r *PacedReader) Read(ctx context.Context, request service.ReadRequest) (pa
 	return r.log.Read(ctx, request)
 }
 
-// Tail implements service.Reader. It waits after each paced page, and meanwhile delivers empty ones.
-func (r *PacedReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	var endOffset event.Offset
-	var turn background.Reservation
-	deliverAndWait := func(page service.Page) error {
-		if err := deliver(page); err != nil || !r.isPaced(page.NextOffset) {
-			return err
-		}
-		from, endOffset = page.NextOffset, page.EndOffset
-		turn = r.scheduler.ReserveStep(background.Step{Class: background.ClassScan, ByteCount: page.CountUncompressedBytes()})
-		delay := turn.GetDelay()
+// OpenTail implements service.Reader. The tail waits after each paced page, and meanwhile returns empty ones.
+func (r *PacedReader) OpenTail(ctx context.Context, from event.Offset) service.Tail {
+	return &pacedTail{suspendableTail: suspendableTail{ctx: ctx, log: r.log, next: from}, reader: r}
+}
+
+type pacedTail struct {
+	suspendableTail
+	reader *PacedReader
+	// isChargeDue is true if the last page, which had pageBytes, is paced and has no reservation yet.
+	isChargeDue bool
+	pageBytes   int
+	// isWaiting is true while reservation has not begun.
+	isWaiting   bool
+	reservation background.Reservation
+}
+
+func (t *pacedTail) NextPage() (service.Page, error) {
+	if t.isChargeDue {
+		t.reservation = t.reader.scheduler.ReserveStep(background.Step{Class: background.ClassScan, ByteCount: t.pageBytes})
+		t.isChargeDue, t.isWaiting = false, true
+	}
+	if t.isWaiting {
+		delay := t.reservation.GetDelay()
 		if delay > maxHoldingDelay {
-			return errTailSuspended
+			t.suspend()
 		}
-		notify.Sleep(ctx, delay)
-		return ctx.Err()
-	}
-	for {
-		if err := r.log.Tail(ctx, from, deliverAndWait); !errors.Is(err, errTailSuspended) {
-			return err
+		if notify.Sleep(t.ctx, min(delay, keepAliveInterval)); t.ctx.Err() != nil {
+			return service.Page{}, t.ctx.Err()
 		}
-		for {
-			if notify.Sleep(ctx, min(turn.GetDelay(), keepAliveInterval)); ctx.Err() != nil {
-				return ctx.Err()
-			}
-			if turn.GetDelay() <= maxHoldingDelay {
-				break
-			}
-			if err := deliver(service.Page{From: from, NextOffset: from, EndOffset: endOffset}); err != nil {
-				return err
-			}
+		if t.isWaiting = t.source == nil && t.reservation.GetDelay() > maxHoldingDelay; t.isWaiting {
+			return t.buildIdlePage(), nil
 		}
 	}
+	page, err := t.pullPage()
+	if t.next = page.NextOffset; err == nil && t.reader.isPaced(page.NextOffset) {
+		t.isChargeDue, t.pageBytes = true, page.CountUncompressedBytes()
+	}
+	return page, err
 }

@@ -28,17 +28,11 @@ func (l *distantLog) LogPosition() event.LogPosition {
 	return event.LogPosition{EndOffset: 10 * maxLiveLagEvents}
 }
 
-// Tail delivers pages of 100 events.
-func (l *distantLog) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	for {
-		page, err := l.Read(ctx, service.ReadRequest{From: from, Limit: 100})
-		if err == nil {
-			from, err = page.NextOffset, deliver(page)
-		}
-		if err != nil {
-			return err
-		}
-	}
+// OpenTail returns pages of 100 events.
+func (l *distantLog) OpenTail(ctx context.Context, from event.Offset) service.Tail {
+	return servicetest.NewPollingTail(from, func(from event.Offset) (service.Page, error) {
+		return l.Read(ctx, service.ReadRequest{From: from, Limit: 100})
+	})
 }
 
 // newTestPacedReader returns a reader whose scheduler has hours of earlier scans. After commitDuration they are cancelled, and commits stop.
@@ -73,7 +67,7 @@ func TestReplaysWaitForTheirTurn(t *testing.T) {
 				group.Go(func() {
 					defer checkDuration()
 					next, deliveryTime := event.Offset(0), time.Now()
-					err := reader.Tail(t.Context(), 0, func(page service.Page) error {
+					err := service.DeliverPages(reader.OpenTail(t.Context(), 0), func(page service.Page) error {
 						if page.From != next || time.Since(deliveryTime) > keepAliveInterval {
 							t.Errorf("a page starts at %d after %s, expected %d within %s", page.From, time.Since(deliveryTime), next, keepAliveInterval)
 						}

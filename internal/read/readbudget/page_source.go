@@ -2,16 +2,12 @@ package readbudget
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/read/readfilter"
 )
-
-var errPageDiscarded = errors.New("the page does not fit the budget")
 
 // pageSource is the service.Reader below the filter of one read or tail. It returns only charged pages.
 type pageSource struct {
@@ -99,58 +95,4 @@ func (s *pageSource) Read(ctx context.Context, request service.ReadRequest) (ser
 			return service.Page{}, err
 		}
 	}
-}
-
-func (s *pageSource) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	var endOffset event.Offset
-	deliverParts := func(page service.Page) error {
-		defer s.owner.Release()
-		endOffset = page.EndOffset
-		for remainder := page; ; {
-			part, _ := s.splitPage(remainder)
-			if !s.chargePage(&part, page.Batches) {
-				return errPageDiscarded
-			}
-			_, remainder = remainder.Split(len(part.Batches))
-			// A part without events would look like an idle log.
-			if part.From < part.NextOffset || page.From == page.NextOffset {
-				if err := deliver(part); err != nil {
-					return err
-				}
-			}
-			if from = part.NextOffset; remainder.Batches == nil {
-				return nil
-			}
-		}
-	}
-	for {
-		// Ending the underlying tail frees its read-ahead as well as the page.
-		if err := s.Reader.Tail(ctx, from, deliverParts); !errors.Is(err, errPageDiscarded) {
-			return err
-		}
-		for granted := s.owner.enqueueReservation(s.requiredBytes); granted != nil; {
-			select {
-			case <-granted:
-				granted = nil
-			case <-ctx.Done():
-				return ctx.Err()
-			case <-time.After(keepAliveInterval):
-				if err := deliver(service.Page{From: from, NextOffset: from, EndOffset: endOffset}); err != nil {
-					return err
-				}
-			}
-		}
-	}
-}
-
-// splitPage bounds what is decompressed at once. A tail's page is bounded only in stored bytes.
-func (s *pageSource) splitPage(page service.Page) (part, remainder service.Page) {
-	if !s.decodesEvents() {
-		return page, service.Page{}
-	}
-	maxBytes := maxPartBytes
-	if s.owner.isProvenToRead() {
-		maxBytes = maxPriorityPartBytes
-	}
-	return page.Split(len(event.LimitUncompressedBytes(page.Batches, maxBytes)))
 }

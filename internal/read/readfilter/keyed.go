@@ -53,20 +53,41 @@ func (r *keyedReader) Read(ctx context.Context, request service.ReadRequest) (se
 	return page, err
 }
 
-// Tail uses the index until it is near the end of the log.
-func (r *keyedReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	for {
-		readCtx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
-		page, err := r.Read(readCtx, service.ReadRequest{From: from, Limit: service.MaxPageEvents, Consistency: service.ConsistencyFollower})
-		if cancel(); err == nil && page.From < page.NextOffset {
-			err = deliver(page)
+func (r *keyedReader) OpenTail(ctx context.Context, from event.Offset) service.Tail {
+	return &keyedTail{ctx: ctx, reader: r, next: from}
+}
+
+// keyedTail uses the index until it is near the end of the log.
+type keyedTail struct {
+	ctx       context.Context
+	reader    *keyedReader
+	next      event.Offset
+	isNearEnd bool
+	// live is nil until the call after the last page from the index.
+	live service.Tail
+}
+
+func (t *keyedTail) NextPage() (service.Page, error) {
+	for !t.isNearEnd {
+		ctx, cancel := context.WithTimeout(t.ctx, service.DefaultTimeout)
+		page, err := t.reader.Read(ctx, service.ReadRequest{From: t.next, Limit: service.MaxPageEvents, Consistency: service.ConsistencyFollower})
+		if cancel(); err != nil {
+			return service.Page{}, err
 		}
-		if err != nil {
-			return err
+		t.next, t.isNearEnd = page.NextOffset, page.NextOffset >= page.EndOffset || page.EndOffset-page.NextOffset < minIndexedEvents
+		if page.From < page.NextOffset {
+			return page, nil
 		}
-		if from = page.NextOffset; from >= page.EndOffset || page.EndOffset-from < minIndexedEvents {
-			return r.log.Tail(ctx, from, deliver)
-		}
+	}
+	if t.live == nil {
+		t.live = t.reader.log.OpenTail(t.ctx, t.next)
+	}
+	return t.live.NextPage()
+}
+
+func (t *keyedTail) Close() {
+	if t.live != nil {
+		t.live.Close()
 	}
 }
 

@@ -43,18 +43,18 @@ func Read(ctx context.Context, reader service.Reader, request service.ReadReques
 	return builder.finishPage(), nil
 }
 
-// Tail is reader.Tail with only the events that match request.Filter. While none does, it delivers
+// Tail passes the pages of a tail of reader to deliver, with only the events that match request.Filter. While none does, it delivers
 // pages without events whose NextOffset advances. It returns nil only at request.Until.
 // The memory of a page's Selection is reused once deliver has returned nil.
 func Tail(ctx context.Context, reader service.Reader, request service.ReadRequest, deliver func(service.Page) error) error {
 	from, filter := request.From, request.Filter
 	if filter.IsZero() {
-		return reader.Tail(ctx, from, deliver)
+		return service.DeliverPages(reader.OpenTail(ctx, from), deliver)
 	}
 	var deliveryTime time.Time
 	// A reader that stops at the end that the log had at first needs that position at once.
 	var firstEndOffset event.Offset
-	return reader.Tail(ctx, from, func(source service.Page) error {
+	return service.DeliverPages(reader.OpenTail(ctx, from), func(source service.Page) error {
 		isIdle := source.From == source.NextOffset
 		firstEndOffset = cmp.Or(firstEndOffset, source.EndOffset)
 		for {

@@ -40,16 +40,31 @@ type coalescingReader struct {
 	tailCount *atomic.Int64
 }
 
-func (r coalescingReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
+func (r coalescingReader) OpenTail(ctx context.Context, from event.Offset) service.Tail {
 	r.tailCount.Add(1)
-	defer r.tailCount.Add(-1)
-	return r.Reader.Tail(ctx, from, func(page service.Page) error {
-		startTime := time.Now()
-		err := deliver(page)
-		interval := min(time.Duration(r.tailCount.Load())*scanIntervalPerTail, maxScanInterval)
-		if isLive := page.From < page.NextOffset && page.NextOffset >= page.EndOffset; err == nil && isLive && interval >= minScanInterval {
-			time.Sleep(interval - time.Since(startTime))
-		}
-		return err
-	})
+	return &coalescingTail{source: r.Reader.OpenTail(ctx, from), tailCount: r.tailCount}
+}
+
+type coalescingTail struct {
+	source    service.Tail
+	tailCount *atomic.Int64
+	// livePageTime is zero unless the last page had events and ended with the log.
+	livePageTime time.Time
+}
+
+func (t *coalescingTail) NextPage() (service.Page, error) {
+	if interval := min(time.Duration(t.tailCount.Load())*scanIntervalPerTail, maxScanInterval); !t.livePageTime.IsZero() && interval >= minScanInterval {
+		time.Sleep(interval - time.Since(t.livePageTime))
+	}
+	page, err := t.source.NextPage()
+	t.livePageTime = time.Time{}
+	if page.From < page.NextOffset && page.NextOffset >= page.EndOffset {
+		t.livePageTime = time.Now()
+	}
+	return page, err
+}
+
+func (t *coalescingTail) Close() {
+	t.source.Close()
+	t.tailCount.Add(-1)
 }

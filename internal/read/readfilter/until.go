@@ -11,8 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-var errUntilReached = errors.New("the tail has reached its end time")
-
 // untilReader ends pages before the first event whose timestamp is not before until.
 //
 // Only a committed batch with such a timestamp proves that no earlier event can follow. The member's
@@ -46,31 +44,39 @@ func (r untilReader) Read(ctx context.Context, request service.ReadRequest) (ser
 	}
 }
 
-// Tail returns nil after it has delivered a page without events that has IsUntilReached.
-func (r untilReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	var last service.Page
-	err := r.source.Tail(ctx, from, func(page service.Page) (err error) {
-		if last, err = r.limitPage(ctx, page); err != nil {
-			// source would continue after the whole page, so the tail ends with this part.
-			if last.From < last.NextOffset {
-				err = errors.Join(err, deliver(last))
+// OpenTail returns a tail that ends with a page without events that has IsUntilReached.
+func (r untilReader) OpenTail(ctx context.Context, from event.Offset) service.Tail {
+	return &untilTail{Tail: r.source.OpenTail(ctx, from), ctx: ctx, reader: r}
+}
+
+type untilTail struct {
+	service.Tail
+	ctx    context.Context
+	reader untilReader
+	// finalPage and finalError, once either is set, are the next result.
+	finalPage  service.Page
+	finalError error
+}
+
+func (t *untilTail) NextPage() (service.Page, error) {
+	for !t.finalPage.IsUntilReached && t.finalError == nil {
+		page, err := t.Tail.NextPage()
+		if err != nil {
+			return page, err
+		}
+		// After an error the source would continue behind the whole page, so the tail ends with the limited part.
+		limited, err := t.reader.limitPage(t.ctx, page)
+		if t.finalError = err; err == nil {
+			if !limited.IsUntilReached {
+				return page, nil
 			}
-			return err
+			t.finalPage = service.Page{From: limited.NextOffset, NextOffset: limited.NextOffset, EndOffset: limited.EndOffset, IsUntilReached: true}
 		}
-		if !last.IsUntilReached {
-			return deliver(page)
+		if page.NextOffset = limited.NextOffset; page.From < page.NextOffset {
+			return page, nil
 		}
-		if page.NextOffset = last.NextOffset; page.From < page.NextOffset {
-			if err := deliver(page); err != nil {
-				return err
-			}
-		}
-		return errUntilReached
-	})
-	if !errors.Is(err, errUntilReached) {
-		return err
 	}
-	return deliver(service.Page{From: last.NextOffset, NextOffset: last.NextOffset, EndOffset: last.EndOffset, IsUntilReached: true})
+	return t.finalPage, t.finalError
 }
 
 // limitPage fails if it cannot locate until, as when source has used up the deadline. It then returns the part of page

@@ -61,7 +61,7 @@ func (a *Authority) exportAdmin(caPEM []byte) error {
 	}
 	contents := map[string][]byte{credentials.CAFileName: caPEM, credentials.TokenKeyFileName: encodePEM(credentials.PrivateKeyBlock, encodedKey)}
 	// A missing or malformed token has no key ID, and is replaced too.
-	token, _ := credentials.NewDirectorySource(directory).ReadToken()
+	token, _ := credentials.ReadToken(credentials.NewDirectorySource(directory))
 	if claims, _ := auth.ReadClaims(token); claims.KeyID != auth.ComputeKeyID(key.Public().(ed25519.PublicKey)) {
 		claims = auth.Claims{ID: auth.NewTokenID(), Name: auth.InitialTokenName, Scopes: []auth.Scope{auth.ScopeAdmin}, Cluster: a.state.Cluster}
 		contents[credentials.TokenFileName] = []byte(auth.SignToken(claims, key) + "\n")

@@ -29,7 +29,7 @@ func TestClientRejectsCachedCertificatesOnceTheyAreInvalid(t *testing.T) {
 			client := requireValue(credentials.LoadClient(cluster.GetAdminSource()))
 			isAccepted := func(member *credentials.Member) bool {
 				config, _ := client.PrepareDial()
-				certificates := []*x509.Certificate{member.NewClientAcceptConfig().Certificates[0].Leaf}
+				certificates := []*x509.Certificate{member.GetClientAcceptConfig().Certificates[0].Leaf}
 				return config.VerifyConnection(tls.ConnectionState{PeerCertificates: certificates}) == nil
 			}
 			for range 2 {

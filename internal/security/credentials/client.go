@@ -14,7 +14,7 @@ import (
 
 // ClientSource names a client's CA certificates and token. The zero value selects no TLS.
 // Files are read again for each new connection, so they can be replaced while the client runs.
-type ClientSource struct {
+type ClientSource = struct {
 	// CAFile is the path of the cluster's ca.pem. CAPEM is its content, as an alternative.
 	CAFile, CAPEM string
 	// TokenFile is the path of a file that holds the token. Token is its content, as an alternative.
@@ -65,11 +65,11 @@ func (c *Client) PrepareDial() (config *tls.Config, token string) {
 
 func (c *Client) readSource() error {
 	c.loadTime = time.Now()
-	authorities, err := c.source.readAuthorities()
+	authorities, err := readAuthorities(c.source)
 	if err != nil {
 		return err
 	}
-	token, err := c.source.ReadToken()
+	token, err := ReadToken(c.source)
 	if err != nil {
 		return err
 	}
@@ -83,15 +83,15 @@ func (c *Client) readSource() error {
 	return nil
 }
 
-func (s ClientSource) readAuthorities() ([]*x509.Certificate, error) {
+func readAuthorities(s ClientSource) ([]*x509.Certificate, error) {
 	if s.CAFile == "" {
 		return parsePEM("CAPEM", normalizeText([]byte(s.CAPEM)), CertificateBlock, x509.ParseCertificate)
 	}
 	return ReadPEMFile(s.CAFile, CertificateBlock, x509.ParseCertificate)
 }
 
-// ReadToken returns the current token.
-func (s ClientSource) ReadToken() (string, error) {
+// ReadToken returns the current token of s.
+func ReadToken(s ClientSource) (string, error) {
 	if s.TokenFile == "" {
 		return strings.TrimSpace(string(normalizeText([]byte(s.Token)))), nil
 	}

@@ -28,6 +28,8 @@ type memberFiles struct {
 	authorities  []*x509.Certificate
 	certificates []*x509.Certificate
 	certificate  tls.Certificate
+	// clientAcceptConfig is shared, because each connection retains its configuration.
+	clientAcceptConfig *tls.Config
 	// gossipKeys are all accepted, and the first is used for sending.
 	gossipKeys []gossipKey
 	tokenKeys  []ed25519.PublicKey
@@ -71,6 +73,8 @@ func readMemberFiles(directory string, role service.Role, name string) (files *m
 	if files.certificate, files.certificates, err = ReadKeyPair(certificatePath, keyPath); err != nil {
 		return nil, err
 	}
+	files.clientAcceptConfig = newNativeConfig()
+	files.clientAcceptConfig.Certificates = []tls.Certificate{files.certificate}
 	if files.subject, err = ReadSubject(files.certificates[0]); err != nil {
 		return nil, fmt.Errorf("%s: %w", certificatePath, err)
 	}

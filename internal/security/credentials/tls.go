@@ -34,7 +34,8 @@ func (m *Member) NewDialConfig() *tls.Config {
 
 // NewMemberAcceptConfig returns the configuration of a connection from another member.
 func (m *Member) NewMemberAcceptConfig() *tls.Config {
-	files, config := m.current.Load(), m.NewClientAcceptConfig()
+	files := m.current.Load()
+	config := files.clientAcceptConfig.Clone()
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		return files.verifyCertificates(state.PeerCertificates, x509.ExtKeyUsageClientAuth, time.Now())
@@ -42,12 +43,8 @@ func (m *Member) NewMemberAcceptConfig() *tls.Config {
 	return config
 }
 
-// NewClientAcceptConfig returns the configuration of a connection from a client, which has no certificate.
-func (m *Member) NewClientAcceptConfig() *tls.Config {
-	config := newNativeConfig()
-	config.Certificates = []tls.Certificate{m.current.Load().certificate}
-	return config
-}
+// GetClientAcceptConfig returns the configuration of a connection from a client, which has no certificate. It must not be modified.
+func (m *Member) GetClientAcceptConfig() *tls.Config { return m.current.Load().clientAcceptConfig }
 
 // IsStillTrusted reports whether a certificate chain that was verified at handshakeTime leads to a current
 // CA certificate. Expiry alone does not end a connection.

@@ -10,6 +10,7 @@ import (
 	kafkaapi "github.com/quorlog/quorlog/internal/api/kafka"
 	"github.com/quorlog/quorlog/internal/api/metrics"
 	"github.com/quorlog/quorlog/internal/base/background"
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/detect/gossip"
@@ -107,9 +108,10 @@ func Open(config Config) (*Host, error) {
 	}
 	if config.Role == service.RoleGateway {
 		uplinkConfig.ReportSlowness, uplinkConfig.MaySuspendProcess = h.reportSlowness, true
+		uplinkConfig.GetPendingLimit = func() int { return int(config.Memory.ComputePendingBytes(budget.ClientDescriptors.CountHolders())) }
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)
-	h.State = logstate.NewClient(h.Uplink)
+	h.State = logstate.NewClient(h.Uplink, config.Name, h.Identity.FeatureLevel)
 	voterAddresses, liveVoters := map[string]string{}, map[string]bool{}
 	h.Membership.Subscribe(func(changed service.Member) {
 		if changed.Role == service.RoleVoter {

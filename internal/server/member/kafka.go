@@ -54,7 +54,7 @@ func (h *Host) serveKafka(ctx context.Context, backend service.Backend, consumer
 	if h.sockets.kafka != nil {
 		kafkaapi.Serve(ctx, h.wrapListener(h.sockets.kafka), kafkaapi.Config{
 			Name: h.Config.Name, Role: h.Config.Role, Backend: backend, Logger: h.Config.Logger, Registry: h.Metrics,
-			Store: kafkastate.Store{State: h.State, GetFeatureLevel: h.Identity.FeatureLevel}, InspectBroker: h.inspectBroker,
+			Store: kafkastate.NewStore(h.State, h.Identity.FeatureLevel), InspectBroker: h.inspectBroker,
 			Losses:    &h.kafkaLosses,
 			Consumers: consumers, CheckConsumer: h.checkKafkaConsumer, SharedKeys: &h.kafkaSharedKeys,
 		})

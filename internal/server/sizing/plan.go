@@ -28,6 +28,8 @@ const (
 	maxBallastBytes = 384 * mib
 	// A resident heap is the ballast's size plus twice the live heap, so a third leaves another third for live data.
 	ballastShareDivisor = 3
+	// connectionBytes is the stack and the state of a busy client connection.
+	connectionBytes = 16 << 10
 )
 
 // Plan is a member's use of memory. A field that does not apply to the member's role is 0.
@@ -56,6 +58,13 @@ type Plan struct {
 	HeapBytes int64
 	// BallastBytes is added to the garbage that accumulates between two collections on a voter.
 	BallastBytes int64
+}
+
+// ComputePendingBytes reduces a gateway's PendingBytes so that those and its client connections take at most half of
+// the heap. With more, the collector would run without a pause, and the queue would never drain.
+func (p Plan) ComputePendingBytes(connectionCount int) int64 {
+	remainingBytes := p.HeapBytes/2 - int64(connectionCount)*connectionBytes
+	return min(p.PendingBytes, max(remainingBytes/mib*mib, minQueueBytes))
 }
 
 // share is 1/divisor of the memory limit, but from minBytes to maxBytes. The zero value is no memory.

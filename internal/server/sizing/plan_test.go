@@ -89,3 +89,16 @@ func TestMemoryLimitIsTheLowerOfMachineAndCgroup(t *testing.T) {
 		t.Error("an unknown machine size was accepted, expected an error")
 	}
 }
+
+func TestConnectionsShortenTheQueueOfASmallGateway(t *testing.T) {
+	for _, test := range []struct {
+		limitBytes      int64
+		connectionCount int
+		expectedBytes   int64
+	}{{128 * mib, 1800, 21 * mib}, {128 * mib, 2240, 15 * mib}, {128 * mib, 100_000, minQueueBytes}, {1024 * mib, 20_000, 128 * mib}} {
+		plan := ComputePlan(Inputs{Role: service.RoleGateway, LimitBytes: test.limitBytes, ThreadCount: 1})
+		if actual := plan.ComputePendingBytes(test.connectionCount); actual != test.expectedBytes {
+			t.Errorf("%+v: the queue has %d bytes", test, actual)
+		}
+	}
+}

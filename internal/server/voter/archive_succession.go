@@ -10,7 +10,7 @@ import (
 // findSuccessors precedes the voter's first input, so that a cluster that was superseded while it was down acknowledges no append.
 func (t *tieredLog) findSuccessors(ctx context.Context) {
 	if clusterID := t.GetClusterID(); t.archiver != nil && !clusterID.IsZero() {
-		t.archiver.FindSuccessors(ctx, clusterID)
+		t.archiver.GetSuccessors().FindSuccessors(ctx, clusterID)
 	}
 }
 
@@ -19,7 +19,7 @@ func (t *tieredLog) getAppendRefusal() error {
 	if t.archiver == nil {
 		return nil
 	}
-	return t.archiver.GetAppendRefusal()
+	return t.archiver.GetSuccessors().GetAppendRefusal()
 }
 
 // overrideSuccessor executes `quorlog cluster resume`.
@@ -31,5 +31,5 @@ func (t *tieredLog) overrideSuccessor(ctx context.Context, successorText string)
 	case t.archiver == nil:
 		return problem.Errorf(problem.InvalidRequest, "this voter has no --archive, so no cluster supersedes its own")
 	}
-	return t.archiver.OverrideSuccessor(ctx, successorID)
+	return t.archiver.GetSuccessors().OverrideSuccessor(ctx, successorID)
 }

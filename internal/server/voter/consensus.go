@@ -55,6 +55,7 @@ type consensus struct {
 	tieredLog    *tieredLog
 	creation     *creation
 	forker       *forker
+	orders       *orderRecorder
 	watcher      *leaderprobe.Watcher
 	uplinkServer *uplink.Server
 

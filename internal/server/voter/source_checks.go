@@ -28,7 +28,7 @@ func (c *consensus) getCatchUpTarget() event.LogPosition {
 
 // getPeerEndpoint returns where the voter id serves checkpoints.
 func (c *consensus) getPeerEndpoint(id raft.VoterID) service.Endpoint {
-	return c.listAssignments()[id].GetEndpoint()
+	return c.listAssignments().GetEndpoint(int(id))
 }
 
 // verifyPeer returns nil if all that the voter id has committed is this cluster's. Its index, its

@@ -44,10 +44,10 @@ func (t *tieredLog) fetchSnapshot(ctx context.Context) (*logstate.Machine, error
 	return archived, nil
 }
 
-// findKafkaEpoch is sequencer.Sequencer.FindKafkaEpoch.
-func (c *consensus) findKafkaEpoch(producerName string) (epoch int16, appliedIndex event.Index) {
+// findKafkaSequenceStart is sequencer.Sequencer.FindKafkaSequenceStart.
+func (c *consensus) findKafkaSequenceStart(producerName string) (start int64, appliedIndex event.Index) {
 	entry, applied := c.state.GetWithPosition(kafkastate.GetProducerEntryKey(producerName))
-	return kafkastate.GetProducerEpoch(entry), applied.Index
+	return kafkastate.GetSequenceStart(entry), applied.Index
 }
 
 // CallState implements logstate.Caller.
@@ -59,5 +59,5 @@ func (l leaderService) CallState(ctx context.Context, request []byte) ([]byte, e
 	if len(request) > 0 && (request[0] == logstate.OperationGrantPermits || request[0] == logstate.OperationReportUsage) {
 		return c.serveQuotaCall(request)
 	}
-	return logstate.Server{Replica: c.state, Confirmer: l, Submit: c.pipeline.SubmitControlRecord}.CallState(ctx, request)
+	return logstate.Server{Replica: c.state, Confirmer: l, Log: c.log, Submit: c.pipeline.SubmitControlRecord}.CallState(ctx, request)
 }

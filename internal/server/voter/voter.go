@@ -89,6 +89,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 		config.Logger.Warn("cannot remove the backup's manifest, so `quorlog verify` will report this directory as damaged", "error", err)
 	}
 	c = newConsensus(host, placement, directory.id, image, retained.isAttested)
+	c.orders = openOrderRecorder(host, c)
 	if c.forker, err = newForker(host.Config, c, image, retained, directory.wasCopied); err == nil {
 		err = c.assemble(host, store, image)
 	}
@@ -127,7 +128,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	for _, run := range []func(context.Context){
 		c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.followLeaderZones, c.exchangeReadings,
 		c.runCatchUp, c.features.run, c.creation.logWait, c.followAssignments, c.assigner.run, c.forker.commitLineage,
-		c.tieredLog.followTrims, c.tieredLog.maintainLedger,
+		c.tieredLog.followTrims, c.tieredLog.maintainLedger, c.orders.run,
 	} {
 		defer member.StartComponent(run)()
 	}
@@ -210,12 +211,12 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		IndexArchive: c.tieredLog.newIndexReader(),
 		Log:          c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
-		EstimateLatestTime: c.wallClocks.estimateLatestTime,
-		FindPartitionCount: c.state.FindPartitionCount,
-		State:              c.state,
-		FindKafkaEpoch:     c.findKafkaEpoch,
-		ConfirmCommit:      leaderService{consensus: c}.ConfirmCommit,
-		GetAppendRefusal:   c.tieredLog.getAppendRefusal,
+		EstimateLatestTime:     c.wallClocks.estimateLatestTime,
+		FindPartitionCount:     c.state.FindPartitionCount,
+		State:                  c.state,
+		FindKafkaSequenceStart: c.findKafkaSequenceStart,
+		ConfirmCommit:          leaderService{consensus: c}.ConfirmCommit,
+		GetAppendRefusal:       c.tieredLog.getAppendRefusal,
 	})
 	c.tieredLog.openCheckpointer()
 	c.features = newFeatureLevel(c, image.Committed.Index)

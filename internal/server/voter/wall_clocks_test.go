@@ -66,15 +66,15 @@ func startVoters(t *testing.T, voters ...*clockTestVoter) {
 		t.Cleanup(v.stop)
 	}
 	for _, v := range voters {
-		v.waitForStatus(t, func(service.Status) bool { return true })
+		v.waitForStatus(t, func(client.Status) bool { return true })
 		if err := v.client.SendClusterCommand(t.Context(), v.config.ListenAddress, client.ClusterCommand{Action: service.ActionCreate}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	voters[0].waitForStatus(t, func(status service.Status) bool { return status.HasQuorum })
+	voters[0].waitForStatus(t, func(status client.Status) bool { return status.HasQuorum })
 }
 
-func (v *clockTestVoter) waitForStatus(t *testing.T, isExpected func(service.Status) bool) service.Status {
+func (v *clockTestVoter) waitForStatus(t *testing.T, isExpected func(client.Status) bool) client.Status {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
 		status, err := v.client.GetStatus(t.Context(), v.config.ListenAddress)
@@ -89,7 +89,7 @@ func (v *clockTestVoter) waitForStatus(t *testing.T, isExpected func(service.Sta
 
 func (v *clockTestVoter) waitForWarning(t *testing.T, expected string) {
 	t.Helper()
-	v.waitForStatus(t, func(status service.Status) bool {
+	v.waitForStatus(t, func(status client.Status) bool {
 		return strings.Contains(strings.Join(status.Warnings, "\n"), expected)
 	})
 }
@@ -120,7 +120,7 @@ func (v *clockTestVoter) expectCorrectTimestamp(t *testing.T, requestID string) 
 func TestWrongClocksOfAMinorityDoNotMoveTheLogTime(t *testing.T) {
 	voters := newClockTestVoters(t, "127.0.75.1", 5)
 	startVoters(t, voters...)
-	leaderName := *voters[0].waitForStatus(t, func(status service.Status) bool { return status.HasQuorum }).Leader
+	leaderName := *voters[0].waitForStatus(t, func(status client.Status) bool { return status.HasQuorum }).Leader
 	leaderIndex := slices.IndexFunc(voters, func(v *clockTestVoter) bool { return v.config.Name == leaderName })
 	voters[0], voters[leaderIndex] = voters[leaderIndex], voters[0]
 

@@ -17,6 +17,8 @@ type ConditionView struct {
 
 	machine         *Machine
 	versionedTopics map[string]bool
+	topicChanges    topicChanges
+	denseTopics     map[string]DenseTopic
 	hasRuns         bool
 	// getClusterID is nil unless a Replica has published the view. A leader knows its cluster's ID.
 	getClusterID func() event.ClusterID
@@ -25,7 +27,7 @@ type ConditionView struct {
 // GetConditionView returns the view at LogPosition.
 func (m *Machine) GetConditionView() *ConditionView {
 	return &ConditionView{
-		AppliedIndex: m.logPosition.Index, FeatureLevel: m.featureLevel,
+		AppliedIndex: m.logPosition.Index, FeatureLevel: m.featureLevel, denseTopics: m.denseTopics, topicChanges: m.topicChanges,
 		VersionMemoryBytes: m.versions.CountMemoryBytes(), machine: m, versionedTopics: m.versionedTopics, hasRuns: len(m.versions.ListRuns()) > 0,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -21,11 +22,11 @@ func (s fakeState) ListState(context.Context, string) (entries []service.StateEn
 	return entries, nil
 }
 
-func (s fakeState) PutState(_ context.Context, key string, value []byte) error {
-	if s[key] = value; value == nil {
-		delete(s, key)
+func (s fakeState) WriteState(_ context.Context, write service.StateWrite) (event.Index, error) {
+	if s[write.Key] = write.Value; write.Value == nil {
+		delete(s, write.Key)
 	}
-	return nil
+	return 0, nil
 }
 
 func newStore(state fakeState, role service.Role, level wire.FeatureLevel) Store {

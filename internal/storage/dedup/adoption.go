@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -179,7 +181,7 @@ func (x *Index) DownloadSummary(ctx context.Context, store ObjectReader) (isDown
 		} else if !errors.Is(err, errDamagedSummary) {
 			return false, err
 		}
-		if err := x.directory.copySummary(current, current.getSummaryStream().bindReader(ctx, store)); err != nil {
+		if err := x.directory.copySummary(ctx, store, current); err != nil {
 			x.recordArchivedDamage(err)
 			return false, err
 		}
@@ -190,7 +192,7 @@ func (x *Index) DownloadSummary(ctx context.Context, store ObjectReader) (isDown
 }
 
 // copySummary writes the temporary file. Like a merge, it leaves half of the free disk space to the log.
-func (d directory) copySummary(source archivedRun, readPages func(pageBuffer, int) error) error {
+func (d directory) copySummary(ctx context.Context, store ObjectReader, source archivedRun) error {
 	freeBytes, err := d.fs.GetFreeBytes(d.path)
 	if err != nil {
 		return err
@@ -204,15 +206,26 @@ func (d directory) copySummary(source archivedRun, readPages func(pageBuffer, in
 	}
 	defer file.Close()
 	pageCount := source.summary.getPageCount()
-	buffer := newPageBuffer(min(archiveReadPages, pageCount))
-	for firstPage := 0; firstPage < pageCount; firstPage += archiveReadPages {
-		pages := buffer[:min(archiveReadPages, pageCount-firstPage)*pageBytes]
-		if err := readPages(pages, firstPage); err != nil {
-			return err
-		}
-		if _, err := file.WriteAt(pages, int64(firstPage)*pageBytes); err != nil {
-			return err
-		}
+	const stridePages = summaryReadCount * archiveReadPages
+	workers, ctx := errgroup.WithContext(ctx)
+	readPages := source.getSummaryStream().bindReader(ctx, store)
+	for startPage := 0; startPage < min(pageCount, stridePages); startPage += archiveReadPages {
+		workers.Go(func() error {
+			buffer := newPageBuffer(min(archiveReadPages, pageCount))
+			for firstPage := startPage; firstPage < pageCount; firstPage += stridePages {
+				pages := buffer[:min(archiveReadPages, pageCount-firstPage)*pageBytes]
+				if err := readPages(pages, firstPage); err != nil {
+					return err
+				}
+				if _, err := file.WriteAt(pages, int64(firstPage)*pageBytes); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
 	}
 	return file.Sync()
 }

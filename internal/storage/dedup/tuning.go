@@ -89,6 +89,8 @@ const (
 	maxPartUploads = 4
 	// archiveReadPages is the size of a sequential read of the archive: 2 MiB.
 	archiveReadPages = partPages / 2
+	// summaryReadCount such reads of one summary are in flight, which is 330 MB/s at a latency of 50 ms.
+	summaryReadCount = 8
 	// An archived run absorbs the newer ones once they have 1/archivedMergeRatio of its entries. If they have
 	// filteredEntryCount, which is what the default memory has good filters for, maxRewriteRatio applies.
 	archivedMergeRatio = 3

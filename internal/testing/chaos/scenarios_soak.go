@@ -10,6 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/chaos/kafkaload"
 	"github.com/quorlog/quorlog/internal/tools/checker"
+	"github.com/quorlog/quorlog/internal/tools/clientconvert"
 	"github.com/quorlog/quorlog/internal/tools/loadgen"
 )
 
@@ -88,7 +89,7 @@ func (s *soak) expectLastRecords(r *run) error {
 				return fmt.Errorf("read offset %d and find its request ID %q: %w", expected.Offset, expected.RequestID, err)
 			}
 			if !slices.ContainsFunc(page.Records, func(actual client.Record) bool {
-				return checker.DigestRecord(&actual) == checker.DigestRecord(&expected)
+				return checker.DigestRecord(clientconvert.ImportRecord(&actual)) == checker.DigestRecord(clientconvert.ImportRecord(&expected))
 			}) {
 				return fmt.Errorf("offset %d has %+v, expected %+v", expected.Offset, page.Records, expected)
 			}

@@ -79,15 +79,15 @@ func (c *catalog) listLines(commandLine string) []string {
 
 func (c *catalog) addStaticChecks() {
 	c.addJob(Job{Name: "vet", MemoryGiB: 4,
-		Command: `! gofmt -l . | grep . && CGO_ENABLED=0 go build ./... && go vet -tags integration ./...`})
+		Command: `! gofmt -l . | grep . && GOWORK=off CGO_ENABLED=0 go build ./... && go vet -tags integration work`})
 	c.addJob(Job{Name: "lint", MemoryGiB: 4,
-		Command: "golangci-lint run --allow-parallel-runners && promtool check rules deploy/alerts.yml && promtool test rules internal/api/metrics/alerts_test.yml"})
+		Command: "golangci-lint run --allow-parallel-runners $(go list -m -f '{{.Dir}}/...') && promtool check rules deploy/alerts.yml && promtool test rules internal/api/metrics/alerts_test.yml"})
 }
 
 func (c *catalog) addGoTests() {
 	// This is the README's command.
-	c.addJob(Job{Name: "test", Class: ClassExclusive, Command: "go test -timeout 1h ./...", MemoryGiB: 12})
-	const testedPackages = `go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{slice .Dir (len .Module.Dir)}}{{end}}' ./... | cut -c 2-`
+	c.addJob(Job{Name: "test", Class: ClassExclusive, Command: "go test -timeout 1h work", MemoryGiB: 12})
+	const testedPackages = `go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' work | xargs realpath --relative-to .`
 	for _, directory := range c.listLines(testedPackages) {
 		job := Job{Name: "race/" + strings.TrimPrefix(directory, "internal/"), Class: ClassRealTime, Build: raceBuildCommand, MemoryGiB: 2,
 			Command: inMemory + "go test -race -count 1 -timeout 30m ./" + directory}
@@ -106,7 +106,7 @@ func (c *catalog) addGoTests() {
 	}
 	const integrationTests = `git grep -lz '^//go:build .*integration' -- '*_test.go' | xargs -0 sed -nE 's/^func (Test[^(]+).*/\1/p'`
 	c.addJob(Job{Name: "integration", Class: ClassExclusive, MemoryGiB: 12, Command: inMemory + fmt.Sprintf(
-		"scripts/with-seaweedfs go test -timeout 30m -tags integration -run '^(%s)$' ./...", strings.Join(c.listLines(integrationTests), "|"))})
+		"scripts/with-seaweedfs go test -timeout 30m -tags integration -run '^(%s)$' work", strings.Join(c.listLines(integrationTests), "|"))})
 	for _, directory := range c.listLines(`git grep -l '^func Fuzz' -- '*_test.go' | xargs dirname | sort -u`) {
 		c.addJob(Job{Name: "fuzz/" + strings.TrimPrefix(directory, "internal/"), Build: fuzzBuildCommand, Command: "scripts/fuzz-all 20000x ./" + directory})
 	}

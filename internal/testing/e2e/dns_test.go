@@ -87,7 +87,7 @@ func (c *namedCluster) startMember(endpoint service.Endpoint, role service.Role,
 	c.t.Cleanup(c.stops[endpoint.Name])
 }
 
-func (c *namedCluster) waitUntilReady(name string) (status service.Status) {
+func (c *namedCluster) waitUntilReady(name string) (status client.Status) {
 	c.t.Helper()
 	waitUntil(c.t, func() (err error) {
 		if status, err = c.clients[name].GetStatus(c.t.Context(), ""); err == nil && !status.IsReady {

@@ -88,9 +88,10 @@ func (w scanWorkload) newMatchReader(b *testing.B, queryText string) matchReader
 	filter, err := event.ParseFilter(func(name string) []string { return query[name] })
 	requireNoError(b, err)
 	follower := w.GetMember("follower-1")
-	reader := matchReader{follower: connectToMember(b, follower), filter: filter, tailURL: follower.HTTPURL + "/v1/tail?" + queryText}
+	reader := matchReader{follower: connectToMember(b, follower), filter: client.Filter(filter), tailURL: follower.HTTPURL + "/v1/tail?" + queryText}
 	var view event.RecordView
-	for _, view.Event = range w.events {
+	for _, sent := range w.events {
+		view.Event = event.Event(sent)
 		if filter.Matches(&view) {
 			reader.expectedCount++
 		}

@@ -39,7 +39,7 @@ func connectToKafka(cluster testCluster) kafkaCluster {
 	native := connectClient(cluster.t, client.Config{Servers: []string{cluster.GetMember("voter-1").Address}, Credentials: source})
 	c := kafkaCluster{testCluster: cluster, native: native, credentials: source, topic: event.WholeLogTopic, seed: cluster.GetMember("gateway-1").KafkaAddress}
 	if source.CAFile != "" {
-		token, err := source.ReadToken()
+		token, err := credentials.ReadToken(source)
 		requireNoError(c.t, err)
 		c.tlsConfig, c.token = cluster.loadTLSConfig(), token
 	}

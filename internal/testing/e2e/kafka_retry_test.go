@@ -63,7 +63,7 @@ func testKafkaRetries(t *testing.T, library kafkaLibrary, hasRequestIDs bool) {
 	})
 	t.Cleanup(member.StartComponent(func(ctx context.Context) {
 		kafkaapi.Serve(ctx, breakableListener{listener, broken}, kafkaapi.Config{
-			Name: "g", Role: service.RoleGateway, Backend: backend, Store: kafkastate.Store{State: servicetest.NewState(10), GetFeatureLevel: servicetest.GetMaxFeatureLevel},
+			Name: "g", Role: service.RoleGateway, Backend: backend, Store: kafkastate.NewStore(servicetest.NewState(10), servicetest.GetMaxFeatureLevel),
 			Logger: slog.New(slog.DiscardHandler), Registry: metrics.NewRegistry(),
 		})
 	}))

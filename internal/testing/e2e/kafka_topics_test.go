@@ -82,9 +82,7 @@ func TestKafkaAndNativeEventsOfAKeyShareAPartition(t *testing.T) {
 func TestKafkaAdminRequests(t *testing.T) {
 	t.Parallel()
 	cluster := startKafkaCluster(t, false)
-	admin, err := sarama.NewClusterAdmin([]string{cluster.seed}, saramaLibrary{isPinned: true}.newConfig(cluster))
-	requireNoError(t, err)
-	defer admin.Close()
+	admin := cluster.newSaramaAdmin()
 	createTopic := func(replicationFactor int16, name, value string) error {
 		detail := &sarama.TopicDetail{NumPartitions: 4, ReplicationFactor: replicationFactor, ConfigEntries: map[string]*string{name: &value}}
 		return admin.CreateTopic(kafkaTopic, detail, false)
@@ -106,7 +104,7 @@ func TestKafkaAdminRequests(t *testing.T) {
 		t.Errorf("the cluster has no broker; error %v", err)
 	}
 	for expected, err := range map[sarama.KError]error{
-		sarama.ErrTopicDeletionDisabled:    admin.DeleteTopic(kafkaTopic),
+		sarama.ErrUnknownTopicOrPartition:  admin.DeleteTopic("absent"),
 		sarama.ErrInvalidPartitions:        admin.CreatePartitions(kafkaTopic, 4, nil, false),
 		sarama.ErrInvalidReplicationFactor: replicationError,
 		sarama.ErrInvalidConfig:            retentionError,

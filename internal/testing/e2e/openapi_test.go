@@ -33,6 +33,7 @@ type openAPIChecker struct {
 func newOpenAPIChecker(t *testing.T) *openAPIChecker {
 	document, err := openapi3.NewLoader().LoadFromFile("../../../docs/openapi.yaml")
 	requireNoError(t, err)
+	requireNoError(t, document.Validate(t.Context()))
 	// Clients must accept new fields, but this server must send no undocumented one.
 	for _, schema := range document.Components.Schemas {
 		if len(schema.Value.Properties) > 0 {
@@ -100,6 +101,11 @@ func TestOpenAPIDescribesARunningCluster(t *testing.T) {
 		{"PUT /v1/topics/scans", `{"partition_count": 4}`, 200},
 		{"PUT /v1/topics/scans", `{"partition_count": 5}`, 412},
 		{"GET /v1/topics/scans", "", 200},
+		{"PUT /v1/topics/drafts", "", 201},
+		{"POST /v1/topics/drafts", `{"partition_count": 13}`, 200},
+		{"DELETE /v1/topics/drafts", "", 200},
+		{"PUT /v1/topics/drafts", "", 400},
+		{"PUT /v1/topics/invoices", `{"dense_offsets": true}`, 201},
 		{"GET /v1/topics", "", 200},
 		{"PUT /v1/topics/payments", `{"versioned": true}`, 201},
 		{"GET /v1/events?topic=payments&key=p1&last=1", "", 200},
@@ -118,6 +124,9 @@ func TestOpenAPIDescribesARunningCluster(t *testing.T) {
 		{"GET /v1/events?topic=scans&key=DE123456&header=a&partition=0/1&limit=1", "", 200},
 		{"GET /v1/events?since=2100-01-01T00:00:00Z", "", 200},
 		{"PUT /v1/cursors/billing?if_version=0", `{"next_offset": 1, "owner": "billing"}`, 200},
+		{"PUT /v1/cursors/billing?if_version=any&audit=1", `{"next_offset": 1}`, 200},
+		{"GET /v1/audit?since=2020-01-01T00:00:00Z&after=1&limit=2&order=newest", "", 200},
+		{"GET /v1/audit?after=1000", "", 200},
 		{"GET /v1/cursors/billing", "", 200},
 		{"GET /v1/cursors?prefix=b", "", 200},
 		{"DELETE /v1/cursors/other?if_version=any", "", 204},

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"testing"
@@ -111,26 +112,51 @@ func TestDashboardShowsNoDataFromTheBackForwardCache(t *testing.T) {
 	t.Parallel()
 	cluster := startSecureCluster(t)
 	cluster.sendHTTPS("gateway-1", "POST /v1/events", cluster.createToken("append"), "Idempotency-Key", "payment-1")
-	pageURL, token := cluster.GetMember("gateway-1").HTTPURL+"/", cluster.createTokenText("read")
+	pageURL := cluster.GetMember("gateway-1").HTTPURL + "/"
 	page := openPage(t, pageURL)
-	for _, endSession := range []func(){
-		func() {
+	for name, endSession := range map[string]func(tokenName string){
+		"sign-out": func(string) {
 			page.clickElement("#sign-out")
 			page.waitForText("#sign-out-note", "other members stay signed in")
 		},
-		func() { cluster.runCommand("token", "revoke", "read") },
+		"revocation": func(tokenName string) { cluster.runCommand("token", "revoke", tokenName) },
 	} {
-		page.submitToken(token)
-		page.findEvents("Offset", "0")
-		page.waitForText("#lookup-events", "payment-1")
-		// Only a page that returns from the cache still has this listener.
-		page.MustEval(`() => addEventListener("pageshow", () => { localStorage.restoredText = document.body.checkVisibility() ? document.body.innerText : ""; })`)
-		page.MustNavigate(pageURL + "?other").MustWaitLoad()
-		page.waitForText("#summary", "with a quorum")
-		endSession()
-		page.waitUntilSignedOut()
-		page.MustEval(`() => { localStorage.clear(); history.back(); }`)
-		page.waitForCondition(`localStorage.restoredText === ""`)
-		page.waitUntilSignedOut()
+		// The browser may evict the page from its cache, and such an attempt shows nothing.
+		for attempt, isRestored := 0, false; !isRestored; attempt++ {
+			if attempt == 5 {
+				t.Fatalf("the page never returned from the cache after a %s", name)
+			}
+			tokenName := fmt.Sprintf("%s-%d", name, attempt)
+			token, err := credentials.ReadTokenFile(cluster.issueToken("create --scope read --name " + tokenName))
+			requireNoError(t, err)
+			page.submitToken(token)
+			page.findEvents("Offset", "0")
+			page.waitForText("#lookup-events", "payment-1")
+			// Only a page that returns from the cache still has this listener.
+			page.MustEval(`() => addEventListener("pageshow", () => { localStorage.restoredText = document.body.checkVisibility() ? document.body.innerText : ""; })`)
+			page.MustNavigate(pageURL + "?other").MustWaitLoad()
+			page.waitForText("#summary", "with a quorum")
+			endSession(tokenName)
+			page.waitUntilSignedOut()
+			page.MustEval(`() => { localStorage.clear(); history.back(); }`)
+			page.waitForCondition(`location.search !== "?other" && document.body.checkVisibility()`)
+			page.waitUntilSignedOut()
+			restoredText := page.MustEval(`() => localStorage.getItem("restoredText")`)
+			if isRestored = !restoredText.Nil(); isRestored && restoredText.Str() != "" {
+				t.Fatalf("after a %s, the cached page showed:\n%s", name, restoredText.Str())
+			}
+		}
 	}
+}
+
+func TestDashboardShowsTheAuditTrailAsText(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	page := openPage(t, cluster.GetMember("gateway-1").HTTPURL)
+	page.submitToken(cluster.createTokenText("audit"))
+	page.waitForText("#audit", "admin\ttoken.create\taudit")
+	cluster.runCommand("cursors", "set", "<img src=x>", "0")
+	page.waitForText("#audit", "admin\tcursor.set\t<img src=x>", "admin\ttoken.create\taudit")
+	page.waitForElementCount("#audit img", 0)
+	page.checkLayout("audit")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/write/numbering"
 )
 
 const keepAliveInterval = 50 * time.Millisecond
@@ -40,13 +41,18 @@ type Log struct {
 	requests    map[string]storedRequest
 	topics      *State
 	topicEnds   map[string]service.TopicEnds
+	numberer    numbering.Numberer
+	denseRoots  map[denseKey]denseRoots
 	// extended is notified on each commit.
 	extended notify.Broadcast
 }
 
 // NewLog returns an empty Log.
 func NewLog() *Log {
-	return &Log{PageBytes: 1 << 20, requests: map[string]storedRequest{}, topics: NewState(logstate.MaxTopicKeys), topicEnds: map[string]service.TopicEnds{}}
+	return &Log{
+		PageBytes: 1 << 20, requests: map[string]storedRequest{}, topics: NewState(logstate.MaxTopicKeys),
+		topicEnds: map[string]service.TopicEnds{}, denseRoots: map[denseKey]denseRoots{},
+	}
 }
 
 // Append implements service.Appender.
@@ -82,6 +88,11 @@ func (l *Log) CommitBatch(appends ...event.Append) {
 func (l *Log) commitLocked(appends []event.Append) {
 	timestamp := StartTime.Add(time.Duration(len(l.batches)) * time.Second)
 	draft := event.UnencodedBatch{Term: 1, CommitIndex: l.logPosition.Index, Timestamp: event.Timestamp(timestamp.UnixNano()), Appends: appends}
+	endOffset := l.logPosition.EndOffset
+	for _, request := range appends {
+		endOffset += event.Offset(request.EventCount)
+	}
+	l.numberer.NumberBatch(&draft, endOffset, denseView{l})
 	batch := draft.Encode(l.Codec).AttachTo(l.logPosition)
 	for entry := range batch.Directory() {
 		l.requests[string(entry.RequestID)] = storedRequest{event.Receipt{Offset: entry.Offset, Count: entry.EventCount}, entry.ContentHash}
@@ -169,17 +180,12 @@ func (l *Log) getPage(request service.ReadRequest) (service.Page, <-chan struct{
 	return page, l.extended.Subscribe()
 }
 
-// Tail implements service.Reader.
-func (l *Log) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	for ctx.Err() == nil {
-		page, err := l.Read(ctx, service.ReadRequest{From: from, Limit: service.MaxPageEvents, Wait: keepAliveInterval, Consistency: service.ConsistencyFollower})
-		if err == nil {
-			err = deliver(page)
+// OpenTail implements service.Reader.
+func (l *Log) OpenTail(ctx context.Context, from event.Offset) service.Tail {
+	return NewPollingTail(from, func(from event.Offset) (service.Page, error) {
+		if ctx.Err() != nil {
+			return service.Page{}, ctx.Err()
 		}
-		if err != nil {
-			return err
-		}
-		from = page.NextOffset
-	}
-	return ctx.Err()
+		return l.Read(ctx, service.ReadRequest{From: from, Limit: service.MaxPageEvents, Wait: keepAliveInterval, Consistency: service.ConsistencyFollower})
+	})
 }

@@ -22,13 +22,14 @@ type checker struct {
 	commitTerm event.Term
 	leaders    map[event.Term]string
 	// fenced has each name's highest incarnation that completed its fence.
-	fenced      raft.Vector
-	votes       map[voteKey]raft.VoterID
-	stored      map[string]event.DirectoryEntry
-	appends     map[appendKey]*appendRecord
-	state       stateTrace
-	assignments assignmentTrace
-	conditions  conditionModel
+	fenced         raft.Vector
+	votes          map[voteKey]raft.VoterID
+	stored         map[string]event.DirectoryEntry
+	appends        map[appendKey]*appendRecord
+	state          stateTrace
+	assignments    assignmentTrace
+	conditions     conditionModel
+	changingTopics changingTopicModels
 	// topics are those of the events in log, sorted by name.
 	topics []service.Topic
 }

@@ -66,6 +66,29 @@ func TestForwardingHalvesTheCopiesUntilTheLoadFalls(t *testing.T) {
 	})
 }
 
+// A receiver that took a forwarder's verified incarnation for its own would count as a lost disk.
+func TestForwardedAppendStatesNoIncarnationOfTheForwarder(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Each voter ends with another incarnation number.
+		for _, v := range []*voter{s.b, s.c, s.d, s.e, s.b, s.c, s.d, s.b, s.c, s.b} {
+			v.rebootHost()
+			s.waitForVerification(v)
+		}
+		s.waitForConvergence()
+		forwardedCount := 0
+		s.holdMatching(func(sent envelope) bool {
+			if sent.Kind == raft.KindForwardedAppend {
+				forwardedCount++
+				s.expectTrue(sent.VerifiedNumber == 0 || sent.VerifiedNumber == sent.receiver.disk.state.Vector[sent.To].Number, "any verified incarnation is the receiver's")
+			}
+			return false
+		})
+		s.startForwarding()
+		s.commitAppends("forwarded", 5)
+		s.expectTrue(forwardedCount > 0, "appends are forwarded")
+	})
+}
+
 func TestNewLeaderContinuesForwarding(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.startForwarding()

@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/server/voter/logclock"
 	"github.com/quorlog/quorlog/internal/server/voter/node"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
@@ -172,6 +173,9 @@ func (in *intake) BuildControlBatch(current *sequencer.Sequencer, timestamp even
 func (in *intake) SelectTimestamp(now clock.Instant, logTime event.Timestamp) event.Timestamp {
 	v := in.voter
 	timestamp := v.logClock.SelectTimestamp(now, v.readWallClock(), logTime)
+	if timestamp == 0 {
+		in.stepTimer.requestCall(now.Add(logclock.RetryDelay))
+	}
 	v.cluster.checker.checkTimestamp(v, timestamp)
 	return timestamp
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
@@ -130,6 +131,32 @@ func TestUnprovenOriginEndsWithAnAttestationAndDoesNotOccurAtLevel4(t *testing.T
 	}
 	t.Run("level 3", func(t *testing.T) { runScriptAtLevel(t, wire.FeatureLevel3, schedule) })
 	t.Run("level 4", func(t *testing.T) { runScript(t, schedule) })
+}
+
+// No append follows the first records, so only a later one of those can prove to D and E that any has committed.
+func TestFirstAssignmentsLeaveWitnessesOfALaterTerm(t *testing.T) {
+	runScriptFromEmptyDisks(t, func(s *script) {
+		s.interceptAssignment = func(raft.Assignment) bool { return true }
+		s.startAll()
+		s.electLeader(s.a)
+		s.commitAppend("initial")
+		s.runFor(time.Second) // Every voter answers its invitation, so the leader could propose all records at once.
+		s.interceptAssignment, s.a.assigner = nil, assigner{}
+		s.waitUntil("every slot has a record", func() bool { return len(s.checker.listAssignments(s.checker.getCommit().Index)) == s.voterCount })
+		s.waitForConvergence()
+		s.c.saveDiskImage()
+		s.c.rebootHost()
+		s.waitForVerification(s.c)
+		applyToEach((*voter).kill, s.d, s.e)
+		s.d.state.machine, s.e.state.machine = nil, nil // They have no snapshot of the state.
+		s.a.restartProcess()
+		s.electLeader(s.b)
+		s.commitAppend("in-a-later-term")
+		applyToEach((*voter).cutPower, s.voters...)
+		s.c.rollBackDisk()
+		s.startAll()
+		s.waitForVerification(s.voters...)
+	})
 }
 
 // connectWithVersion3 gives the connections of E only the kinds and fields of wire.Version3.

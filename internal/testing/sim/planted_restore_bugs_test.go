@@ -16,7 +16,7 @@ var plantedRestoreBugs = []struct {
 	{"TestVoterNeitherUploadsNorRemovesWithoutTheManifest", plantedBug{"upload-needs-no-manifest", "archive/upload.go",
 		"a.confirmManifest(ctx, catalog, probeInterval)", "error(nil)"}},
 	{"TestFirstManifestNeedsAStoreThatAMajorityShares", plantedBug{"any-store-gets-a-manifest", "archive/manifest_update.go",
-		"a.checkCatalogIdentity(ctx, catalog)", "error(nil)"}},
+		"a.repairer.checkCatalogIdentity(ctx, catalog)", "error(nil)"}},
 
 	{"TestIdleParentThatIsRunningCannotBeSuperseded", plantedBug{"running-parent-is-superseded", "archive/manifest.go",
 		"!current.UpdateTime.Equal(first.UpdateTime)", "current.UpdateTime.IsZero()"}},

@@ -18,6 +18,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 // fakeCluster serves one in-memory log through the real APIs of a voter, two followers and two gateways.
@@ -141,13 +142,12 @@ func (m fakeMember) Read(_ context.Context, request service.ReadRequest) (servic
 	return page, nil
 }
 
-func (m fakeMember) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	for notify.Sleep(ctx, 5*time.Millisecond) {
-		page, _ := m.Read(ctx, service.ReadRequest{From: from, Limit: 1000})
-		if err := deliver(page); err != nil {
-			return err
+func (m fakeMember) OpenTail(ctx context.Context, from event.Offset) service.Tail {
+	return servicetest.NewPollingTail(from, func(from event.Offset) (service.Page, error) {
+		if !notify.Sleep(ctx, 5*time.Millisecond) {
+			return service.Page{}, ctx.Err()
 		}
-		from = page.NextOffset
-	}
-	return ctx.Err()
+		page, _ := m.Read(ctx, service.ReadRequest{From: from, Limit: 1000})
+		return page, nil
+	})
 }

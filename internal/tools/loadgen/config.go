@@ -46,6 +46,7 @@ type Config struct {
 	// Servers are native addresses of any members. The rest of the cluster is discovered.
 	Servers []string
 	// MemberHost, unless empty, restricts producers and readers to the gateways and followers that advertise it.
+	// Followers then serve the read-back too.
 	MemberHost string
 	// Credentials need the append and read scopes, if the cluster is secure.
 	Credentials credentials.ClientSource
@@ -92,7 +93,7 @@ type Config struct {
 	ConnectsUnderLoad bool
 	// SkipsRetries fails an append after one attempt, so that the cluster is offered exactly Rate.
 	SkipsRetries bool
-	// Progress receives the line "measuring" when the load starts, and then a line each second.
+	// Progress receives the line "measuring" when the load starts, then a line each second, and the figures before the verification.
 	Progress io.Writer
 }
 

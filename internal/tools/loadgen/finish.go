@@ -19,7 +19,7 @@ func (g *Generator) StopLoad() {
 	g.stopProgress()
 }
 
-// Finish calls StopLoad, waits for the tailing readers, reads the log back and checks the
+// Finish calls StopLoad, waits for the tailing readers, prints the figures, reads the log back and checks the
 // record. outages are the intervals in which no majority existed.
 //
 // Violations and failed appends are in the Result, not in the error. An error means that the
@@ -27,20 +27,22 @@ func (g *Generator) StopLoad() {
 func (g *Generator) Finish(outages ...checker.Outage) (Result, error) {
 	g.StopLoad()
 	lastError := g.describeLastError()
-	fmt.Fprintln(g.config.Progress, "verifying")
 	err := g.waitForTails()
 	g.stopClients()
 	record := g.collectRecord()
 	record.Outages = outages
+	result := g.buildResult(record)
+	fmt.Fprintf(g.config.Progress, "%d acknowledged, %d failed; p50 %v, p99 %v, p99.9 %v, max %v; follower lag p99 %v\nverifying\n",
+		result.AcknowledgedCount, result.FailedCount, result.P50, result.P99, result.P999, result.Max, result.FollowerLagP99)
 	if !errors.Is(err, ErrNoLeaderRead) {
 		var readError error
 		record.Log, readError = g.readLog(context.Background())
 		err = errors.Join(err, readError)
 	}
-	result := g.buildResult(record)
 	if record.Log != nil {
-		result.TopicOffsets = record.Log.TopicOffsets
+		result.TopicOffsets, result.VerifiedEventCount = record.Log.TopicOffsets, record.Log.Events.Len()
 	}
+	result.Violations = record.Check()
 	result.IsVerified = err == nil && len(result.Violations) == 0
 	if result.FailedCount > 0 {
 		result.LastError = lastError

@@ -27,6 +27,8 @@ import (
 // ErrNoLeaderRead reports that the end of the log could not be established.
 var ErrNoLeaderRead = errors.New("no voter answered a leader read")
 
+var errDivergentMember = errors.New("the log that was read back differs from that of the voters")
+
 // Generator is a running load.
 type Generator struct {
 	// crossZoneStart is from before the load.
@@ -37,6 +39,8 @@ type Generator struct {
 	workload workload
 	protocol appendProtocol
 	topology topology
+	// clusterFollowers are the addresses of the followers of all hosts. It is empty without Config.MemberHost.
+	clusterFollowers []string
 	// servers are the members that producers connect to.
 	servers []service.Member
 	// fallbackServerCount counts the last servers, which a producer uses only after a failure.
@@ -115,6 +119,9 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	}
 	if config.Duration > 0 {
 		g.crossZoneStart = g.sampleCrossZoneBytes(ctx, g.topology.listMembers(service.Roles...))
+	}
+	if config.MemberHost != "" {
+		g.clusterFollowers = g.topology.listAddresses(service.RoleFollower, 0)
 	}
 	if err := g.topology.restrictToHost(config.MemberHost); err != nil {
 		return nil, err

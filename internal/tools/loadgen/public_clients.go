@@ -10,6 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/tools/checker"
+	"github.com/quorlog/quorlog/internal/tools/clientconvert"
 )
 
 // callerPool runs the blocking calls of a shard's public clients. It reuses goroutines, because a
@@ -131,7 +132,7 @@ func (s *shard) runCaller(pool *callerPool, input chan operation) {
 func (s *shard) callClient(current operation, buffer *eventBuffer) checker.Attempt {
 	g, start := s.generator, clock.Now()
 	// With the generator's context, every call would lock that context twice. Close ends the calls.
-	receipt, err := s.producers[current.producerIndex].client.Append(context.Background(), g.workload.formatRequestID(current.number), s.generateEvents(current, buffer)...)
+	receipt, err := s.producers[current.producerIndex].client.Append(context.Background(), g.workload.formatRequestID(current.number), clientconvert.ExportEvents(s.generateEvents(current, buffer))...)
 	attempt := describeClientAttempt(current.number, start, receipt, err)
 	if attempt.IsAltered = current.kind == kindAltered; err != nil && attempt.Outcome != checker.Conflict {
 		g.recordError(err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -46,7 +47,7 @@ func (g *Generator) fetchEndOffset(ctx context.Context) (event.Offset, error) {
 	return reply.Page.EndOffset, nil
 }
 
-// readLog reads everything since the start of the run from the voters, and completes the readers' digests.
+// readLog reads everything since the start of the run, and completes the readers' digests.
 func (g *Generator) readLog(ctx context.Context) (*checker.Log, error) {
 	endOffset, err := g.fetchEndOffset(ctx)
 	if err != nil {
@@ -55,18 +56,23 @@ func (g *Generator) readLog(ctx context.Context) (*checker.Log, error) {
 	if endOffset < g.firstOffset {
 		return nil, fmt.Errorf("the log ends at offset %d, and ended at %d before the run", endOffset, g.firstOffset)
 	}
+	rangeCount := max(readBackStreamCount, int(endOffset-g.firstOffset)/readBackRangeEvents)
 	getBoundary := func(index int) event.Offset {
-		return g.firstOffset + (endOffset-g.firstOffset)*event.Offset(index)/readBackRangeCount
+		return g.firstOffset + (endOffset-g.firstOffset)*event.Offset(index)/event.Offset(rangeCount)
 	}
-	var ranges [readBackRangeCount]checker.Log
-	var rangeDigests [readBackRangeCount]batchDigests
+	ranges, rangeDigests := make([]checker.Log, rangeCount), make([]batchDigests, rangeCount)
+	sources := g.createReadBackSources()
+	// Each source starts with the range of its own index. A faster one then takes more of the others.
+	var lastIndex atomic.Int64
+	lastIndex.Store(int64(len(sources) - 1))
 	group, ctx := errgroup.WithContext(ctx)
-	for i := range ranges {
+	for firstIndex, source := range sources {
 		group.Go(func() (err error) {
-			source := g.newVoterSession(i)
 			defer source.close()
-			rangeDigests[i] = batchDigests{}
-			ranges[i], err = g.readRange(ctx, source, getBoundary(i), getBoundary(i+1), rangeDigests[i])
+			for i := firstIndex; i < rangeCount && err == nil; i = int(lastIndex.Add(1)) {
+				rangeDigests[i] = batchDigests{}
+				ranges[i], err = g.readRange(ctx, source, getBoundary(i), getBoundary(i+1), rangeDigests[i])
+			}
 			return err
 		})
 	}
@@ -89,30 +95,36 @@ func (g *Generator) readLog(ctx context.Context) (*checker.Log, error) {
 }
 
 // readRange adds the events in [from, end) to digests.
-func (g *Generator) readRange(ctx context.Context, source *session, from, end event.Offset, digests batchDigests) (log checker.Log, err error) {
+func (g *Generator) readRange(ctx context.Context, source readBackSource, from, end event.Offset, digests batchDigests) (log checker.Log, err error) {
 	log = checker.Log{FirstOffset: from, TopicOffsets: checker.TopicOffsets{}}
 	verifier := eventVerifier{workload: &g.workload, expectedWriter: g.config.ExpectedWriter}
-	var records []event.Record
+	var decoder event.RecordDecoder
+	// chainEnd is the latest batch. Pages may omit batches without events, so a chain of checksums ends at those.
+	var chainEnd event.LogPosition
 	// The range may start inside an append, and the verifier has to see that append's first event.
 	for offset := from - min(from-g.firstOffset, maxEventCount); offset < end; {
-		read := service.ReadRequest{From: offset, Limit: int(min(end-offset, bulkReadLimit)), Consistency: service.ConsistencyLeader}
-		reply, err := source.retryRequest(ctx, clientproto.Request{Kind: clientproto.KindRead, Read: read}, g.config.Timeout)
+		page, err := g.fetchPage(ctx, source.pages, offset, end)
 		if err != nil {
-			return log, fmt.Errorf("read offset %d: %w", offset, err)
-		}
-		page := reply.Page
-		if page.From != offset || page.NextOffset <= offset || page.NextOffset > end {
-			return log, fmt.Errorf("a leader read of %d events at offset %d returned offsets [%d, %d)", read.Limit, offset, page.From, page.NextOffset)
+			return log, err
 		}
 		for _, batch := range page.Batches {
-			if records, err = batch.AppendRecords(records[:0], page.From, page.NextOffset); err != nil {
-				return log, err
+			if batch.EventCount() == 0 {
+				continue
 			}
+			if chainEnd.EndOffset > 0 && batch.LogPosition() != chainEnd && !batch.Follows(chainEnd) {
+				if err := g.compareWithVoters(ctx, source, chainEnd); err != nil {
+					return log, err
+				}
+			}
+			chainEnd = batch.LogPosition()
 			var digest checker.Digest
-			for i := range records {
-				if stored := verifier.verifyRecord(&records[i]); records[i].Offset >= from {
+			for record, err := range decoder.IterateRecords(batch, page.From, page.NextOffset) {
+				if err != nil {
+					return log, err
+				}
+				if stored := verifier.verifyRecord(&record); record.Offset >= from {
 					log.Events.Add(stored)
-					log.TopicOffsets.RecordEvent(records[i].Topic, batch.FirstOffset())
+					log.TopicOffsets.RecordEvent(record.Topic, batch.FirstOffset())
 					digest += stored.Digest
 				}
 			}
@@ -120,7 +132,10 @@ func (g *Generator) readRange(ctx context.Context, source *session, from, end ev
 		}
 		offset = page.NextOffset
 	}
-	return log, nil
+	if chainEnd.EndOffset > 0 {
+		err = g.compareWithVoters(ctx, source, chainEnd)
+	}
+	return log, err
 }
 
 // eventVerifier compares consecutive records with the regenerated events of their appends.

@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/tools/checker"
+	"github.com/quorlog/quorlog/internal/tools/clientconvert"
 )
 
 // StartClientTail adds a reader that tails from the current end of the log through a Go client
@@ -38,7 +39,7 @@ func (g *Generator) StartClientTail(ctx context.Context, address string) error {
 func (r *reader) recordClientPage(page client.Page, start clock.Instant) {
 	read := checker.Read{Start: start, End: clock.Now(), From: page.Records[0].Offset, NextOffset: page.NextOffset}
 	for i := range page.Records {
-		read.Digest += checker.DigestRecord(&page.Records[i])
+		read.Digest += checker.DigestRecord(clientconvert.ImportRecord(&page.Records[i]))
 	}
 	r.view.Reads.Add(read)
 	r.nextOffset.Store(uint64(read.NextOffset))

@@ -88,9 +88,8 @@ func (r *Result) Err() error {
 	return errors.Join(failures...)
 }
 
+// buildResult fills the fields that need no verification.
 func (g *Generator) buildResult(record *checker.Record) Result {
-	violations := make(chan []checker.Violation)
-	go func() { violations <- record.Check() }()
 	timeline := g.buildTimeline(record.BuildFrontier())
 	result := Result{
 		Rate: g.config.Rate, ProducerCount: g.config.Producers, Payload: g.config.Payload, Protocol: g.config.Protocol,
@@ -115,10 +114,6 @@ func (g *Generator) buildResult(record *checker.Record) Result {
 	}
 	g.addAttemptFigures(&result, record)
 	g.addReaderFigures(&result, timeline.frontier)
-	if record.Log != nil {
-		result.VerifiedEventCount = record.Log.Events.Len()
-	}
-	result.Violations = <-violations
 	return result
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/tools/checker"
+	"github.com/quorlog/quorlog/internal/tools/clientconvert"
 )
 
 // stream appends in order through the Go client's Producer. The client retries by itself, so
@@ -50,7 +51,7 @@ func (s *stream) runProducer() {
 		callback := func(receipt client.Receipt, err error) {
 			s.attempts.Add(describeClientAttempt(number, start, receipt, err))
 		}
-		if producer.Append(g.ctx, g.workload.formatRequestID(number), callback, g.workload.generateEvents(number, &buffer)...) != nil {
+		if producer.Append(g.ctx, g.workload.formatRequestID(number), callback, clientconvert.ExportEvents(g.workload.generateEvents(number, &buffer))...) != nil {
 			return
 		}
 		if count > 0 {

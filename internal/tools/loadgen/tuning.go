@@ -114,8 +114,12 @@ const (
 	bulkReadLimit   = 10_000
 	// readBufferBytes is the size of the buffer that a reader reuses for its replies.
 	readBufferBytes = 1 << 20
-	// readBackRangeCount is the number of ranges of the log that are read and verified in parallel.
-	readBackRangeCount = 10
+	// readBackStreamCount is the least number of ranges of the log that are read and verified in parallel.
+	readBackStreamCount = 10
+	// readBackRangeEvents is about a second's work for a stream, so that a slow member delays the end little.
+	readBackRangeEvents = 200_000
+	// readBackBufferBytes holds a full page with its last batch.
+	readBackBufferBytes = 2 << 20
 )
 
 // Measurements.

@@ -79,7 +79,7 @@ func (w *workload) formatRequestID(number checker.AppendNumber) string {
 func (w *workload) parseRequestID(requestID string) checker.AppendNumber {
 	id, err := uuid.Parse(requestID)
 	number := checker.AppendNumber(w.deriveValue(domainMask, binary.BigEndian.Uint64(id[:])) ^ binary.BigEndian.Uint64(id[8:]))
-	if err != nil || w.formatRequestID(number) != requestID {
+	if err != nil || w.buildUUID(number) != id || id.String() != requestID {
 		return checker.Foreign
 	}
 	return number

@@ -42,7 +42,7 @@ func issueCredentials(config Config, members Members) error {
 		return err
 	}
 	source := members[0].GetClientSource()
-	token, err := source.ReadToken()
+	token, err := credentials.ReadToken(source)
 	if err != nil {
 		return err
 	}

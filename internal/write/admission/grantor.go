@@ -156,8 +156,8 @@ func (g *Grantor) finishInterval(now clock.Instant, residence time.Duration, bac
 	g.limitBytes.Store(limitBytes)
 	g.isCongested.Store(isCongested)
 
-	// A stall explains only a backlog that is not much longer than itself.
-	isTooLong := g.recentThroughput > 0 && backlogBytes > 2*g.recentThroughput*g.getExcusedResidence(now).Seconds()
+	// A stall explains only a backlog that is not much longer than itself. Of one that fills the queue, an unknown part waits in the sockets.
+	isTooLong := g.recentThroughput > 0 && backlogBytes > 2*g.recentThroughput*g.getExcusedResidence(now).Seconds() || g.peakBacklogBytes > g.getMaxBacklogBytes(now)
 	if (backlogBytes < minBacklogBytes || isTooLong) && now.Sub(clock.Instant(g.resumedAt.Load())) >= minStallDuration {
 		g.excusedUntil.Store(0)
 	}
@@ -209,6 +209,9 @@ func (g *Grantor) GetCredit(now clock.Instant) block.Credit {
 
 // IsLimiting reports whether the credit is limited, which outlasts a congestion by creditHoldDuration.
 func (g *Grantor) IsLimiting() bool { return g.limitBytes.Load() != 0 }
+
+// GetBacklogBytes returns the cost of the appends that are neither answered nor deferred.
+func (g *Grantor) GetBacklogBytes() int { return int(g.backlogBytes.Load()) }
 
 // HasBacklog reports whether enough appends are unanswered to delay the members' other messages.
 func (g *Grantor) HasBacklog() bool { return g.backlogBytes.Load() >= 8*minBacklogBytes }

@@ -33,3 +33,20 @@ func TestCreditKeepsTheQueueOfAFastLeaderFromFilling(t *testing.T) {
 		queue = queue[1:]
 	}
 }
+
+func TestStallExplainsNoBacklogThatFillsTheQueue(t *testing.T) {
+	const queueBytes, blockBytes, step = 128 << 20, 1 << 20, time.Millisecond
+	for backlogBytes, isLimited := range map[int]bool{queueBytes * 6 / 10: false, queueBytes * 7 / 10: true} {
+		grantor, now := Grantor{MaxPendingBytes: queueBytes}, clock.Instant(time.Minute)
+		grantor.ObserveArrival(now, backlogBytes)
+		now = now.Add(900 * time.Millisecond)
+		for range 400 {
+			now = now.Add(step)
+			grantor.ObserveDeparture(now, Departure{ByteCount: blockBytes, ClientBytes: blockBytes, Transit: 900 * time.Millisecond, Residence: 90 * step, IsNewlyStored: true})
+			grantor.ObserveArrival(now, blockBytes)
+		}
+		if credit := grantor.GetCredit(now); (credit.ByteCount < blockBytes*3/4) != isLimited {
+			t.Errorf("with a backlog of %d bytes the credit is %d for clients that use %d, expected a clear limit only if isLimited (%t)", backlogBytes, credit.ByteCount, blockBytes, isLimited)
+		}
+	}
+}

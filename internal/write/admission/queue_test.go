@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/write/block"
 )
 
 type testAppend struct {
@@ -149,7 +150,7 @@ func TestRandomInputsKeepEachSendersOrderAndLeaveNoState(t *testing.T) {
 		for _, current := range added {
 			member.Remove(&current.entry)
 		}
-		if member.queuedCount != 0 || member.queuedBytes != 0 || len(member.senders.byID)+member.turns.Len() > 0 {
+		if member.queuedCount != 0 || member.sendableBytes != 0 || len(member.senders.byID)+member.turns.Len() > 0 {
 			t.Fatalf("seed %d: the empty queue is %+v", seed, member.Queue)
 		}
 	}
@@ -170,5 +171,18 @@ func TestShrinkingQueueRefusesOnlyAppendsWithoutAStatedTimeout(t *testing.T) {
 		if decision != expected {
 			t.Errorf("attempt %d got decision %d after 1s, expected %d", attemptNumber, decision, expected)
 		}
+	}
+}
+
+func TestBacklogOfALimitedSenderIsNotSendable(t *testing.T) {
+	member := new(testMember)
+	member.Window.SetCredit(block.Credit{ByteCount: 4000})
+	member.addAppends(2, 100, 1000)
+	for sender := range SenderID(3) {
+		added := new(testAppend)
+		member.Add(member.now, &added.entry, added, Request{Sender: 10 + sender, ByteCount: 1000, Deadline: member.now.Add(modelTimeout)})
+	}
+	if actual := member.GetSendableBytes(); actual != 3000 {
+		t.Errorf("GetSendableBytes returned %d, expected the 3000 bytes of the senders with credit", actual)
 	}
 }

@@ -18,6 +18,8 @@ type sender[Value any] struct {
 	// clientBytes covers all stages of the entries with this Client.
 	clientBytes, inFlightBytes int
 	resending, waiting         intrusive.List[Entry[Value]]
+	// queuedBytes covers those two lists, and sendableBytes the part that fitted the sender's limit at its last change.
+	queuedBytes, sendableBytes int
 	// turn is the virtual time at which its first entry is sent, while turnLink is in Queue.turns.
 	turn     uint64
 	turnLink intrusive.HeapLink

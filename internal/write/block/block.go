@@ -50,6 +50,14 @@ type Block struct {
 // GetCost returns what an append counts toward MaxBytes and Credit.ByteCount.
 func GetCost(request *event.Append) int { return request.Size() + appendOverheadBytes }
 
+// GetCost returns that of all entries.
+func (b *Block) GetCost() (cost int) {
+	for i := range b.Entries {
+		cost += GetCost(&b.Entries[i].Append)
+	}
+	return cost
+}
+
 // GetDeadline returns the end of entry's timeout, on the clock of a receiver that read the block at arrivedAt.
 // The transit counts, unless no client would send the append again.
 func (b *Block) GetDeadline(entry *Entry, arrivedAt clock.Instant) clock.Instant {

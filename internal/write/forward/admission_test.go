@@ -153,6 +153,23 @@ func TestOnlyALoadedMemberWaitsForItsStep(t *testing.T) {
 	}
 }
 
+func TestManySendersLengthenTheStep(t *testing.T) {
+	const gap = 10 * time.Microsecond
+	for senderCount, expected := range map[int]time.Duration{minSharedStepSenderCount - 1: fullStepCount * gap, minSharedStepSenderCount: sharedStepCount * gap} {
+		h := newConnectedHarness(t)
+		h.fitLatency("a", 9*time.Millisecond)
+		for index := range int(3 * arrivalInterval / gap) {
+			h.now = h.now.Add(gap)
+			operation := makeAppend(strconv.Itoa(index))
+			operation.Append.ConnectionID = uint32(1 + index%senderCount)
+			h.Submit(h.now, operation, h.now.Add(time.Second), operation.Append.RequestID)
+		}
+		if interval := h.GetStepInterval(); interval != expected {
+			t.Errorf("the interval is %s with %d senders, expected %s", interval, senderCount, expected)
+		}
+	}
+}
+
 func (h *harness) submitWaitingChain(requestIDs ...string) []sentCopy {
 	for sequence, requestID := range requestIDs {
 		entry := makeEntry(requestID, 1, 100)

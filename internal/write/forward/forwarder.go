@@ -23,7 +23,7 @@ import (
 	"github.com/quorlog/quorlog/internal/write/block"
 )
 
-// Config is fixed for the life of a Forwarder.
+// Config holds the arguments of New.
 type Config struct {
 	// MaxPendingBytes bounds the operations without a result. 0 means DefaultMaxPendingBytes.
 	MaxPendingBytes int

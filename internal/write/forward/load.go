@@ -34,8 +34,12 @@ func (f *Forwarder[Token]) IsLeaderBusy(now clock.Instant) bool { return now < f
 func (f *Forwarder[Token]) GetStepInterval() time.Duration {
 	gap := f.arrivals.meanGap
 	interval := min(f.smoothedLatency/stepsPerLatency, fullStepCount*gap)
-	if f.arrivals.isRelaying {
+	if f.arrivals.isRelaying && fullStepCount*gap <= maxFrameStepInterval {
+		interval = min(f.smoothedLatency/stepsPerLatency, frameStepCount*gap, maxFrameStepInterval)
+	} else if f.arrivals.isRelaying {
 		interval = min(interval, maxRelayStepInterval)
+	} else if f.queue.CountSenders() >= minSharedStepSenderCount {
+		interval = min(f.smoothedLatency/stepsPerLatency, sharedStepCount*gap)
 	}
 	if f.pending.all.Len() < minSteppedCount || interval < 2*gap {
 		return 0

@@ -131,6 +131,15 @@ func TestByteBoundRefusesAtOnceAndRecovers(t *testing.T) {
 	h.requireSends("a", "w")
 }
 
+func TestLoweredByteBoundRefusesOnlyLaterAppends(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.submitAppends("x", "y", "z")
+	h.SetMaxPendingBytes(800)
+	h.submitAppends("refused")
+	h.requireResult("refused", problem.Overloaded)
+	h.requirePending("z")
+}
+
 func TestCloseRefusesOnlyUnsentAppends(t *testing.T) {
 	h := newConnectedHarness(t)
 	h.submitAppends("sent")

@@ -142,7 +142,7 @@ func (f *Forwarder[Token]) ReceivePong(now clock.Instant, pong Pong) {
 		relay.roundTrip.Observe(roundTrip)
 	}
 	// The timeouts would follow a delay that grows gradually.
-	isFar := min(roundTrip, relay.previousRoundTrip) > maxRelayRoundTrip
+	isFar := min(roundTrip, relay.previousRoundTrip) > maxRelayRoundTrip+f.getRelaySlack()
 	switch relay.previousRoundTrip = roundTrip; {
 	case isFar && relay.isResponsive:
 		f.bypassRelay(now)
@@ -158,6 +158,12 @@ func (f *Forwarder[Token]) ReceivePong(now clock.Instant, pong Pong) {
 		}
 	}
 	f.recordRelayContact(now)
+}
+
+// getRelaySlack returns how much later a relay may answer while the leader has a backlog. A bypass would then save
+// no time, and give the leader a second copy of all that is in flight.
+func (f *Forwarder[Token]) getRelaySlack() time.Duration {
+	return min(max(f.queue.Window.GetCredit().Latency-backlogLatency, 0), maxRelaySlack)
 }
 
 func (f *Forwarder[Token]) recordRelayContact(now clock.Instant) {
@@ -182,7 +188,7 @@ func (f *Forwarder[Token]) tickRelay(now clock.Instant) {
 	case now >= relay.bypassAt:
 		f.bypassRelay(now)
 	case now >= relay.pingAt && relay.isResponsive:
-		f.effects.PingsRelay, relay.pingAt, relay.bypassAt = true, clock.Never, now.Add(relay.roundTrip.GetTimeout())
+		f.effects.PingsRelay, relay.pingAt, relay.bypassAt = true, clock.Never, now.Add(relay.roundTrip.GetTimeout()+f.getRelaySlack())
 		relay.pingedAt, relay.isBypassPostponed = now, false
 	case now >= relay.pingAt:
 		f.effects.PingsRelay, relay.pingAt = true, now.Add(relayProbeInterval)

@@ -57,6 +57,17 @@ func TestSilentRelayIsBypassedUntilItAnswersInTime(t *testing.T) {
 	h.requireSends(testRelay, "z")
 }
 
+func TestSilentRelayIsBypassedLaterDuringABacklog(t *testing.T) {
+	h := newRelayedHarness(t)
+	h.isRelayAnswering, h.credit.Latency = false, time.Second
+	h.ReceiveBlockReply(h.now, "a", &block.Reply{Credit: h.credit})
+	h.submitAppends("x")
+	h.advanceTime(maxRelaySlack)
+	h.requireSends(testRelay, "x")
+	h.advanceTime(relayPingDelay + relayRoundTripBounds.MinTimeout)
+	h.requireSends("a", "x")
+}
+
 func TestOwnPauseCausesNoBypass(t *testing.T) {
 	h := newRelayedHarness(t)
 	h.isRelayAnswering = false

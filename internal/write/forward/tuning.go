@@ -46,10 +46,18 @@ const (
 	// A step of fullStepCount appends spreads its fixed cost and compresses well. The rate is measured over arrivalInterval.
 	fullStepCount   = 48
 	arrivalInterval = 100 * time.Millisecond
+	// A relay that gets fullStepCount appends within maxFrameStepInterval waits that long for up to frameStepCount.
+	// The leader then has half as many frames to read, and decodes them faster. See journal/decisions/leader-cpu.md.
+	maxFrameStepInterval = 4 * time.Millisecond
+	frameStepCount       = 128
+	// From minSharedStepSenderCount senders, a step waits for up to sharedStepCount appends, so that each socket is read and written less often.
+	// That would slow a lone producer, whose window waits for each step. See journal/measurements/producer-protocols.md.
+	minSharedStepSenderCount = 64
+	sharedStepCount          = 256
 	// Each latency sample has a weight of 1/latencySmoothing.
 	latencySmoothing = 16
-	// fullStepBytes fill the largest packet, so waiting for more appends would save none.
-	fullStepBytes = 96 << 10
+	// fullStepBytes exceed frameStepCount usual appends, so that such a step leaves no rest that is too small to compress.
+	fullStepBytes = 160 << 10
 	// A refusal measures the link only if its transit was at least lateRefusalTransit.
 	lateRefusalTransit = 100 * time.Millisecond
 	// A block that is unanswered lostBlockDelay after its last deadline no longer counts as in flight.
@@ -123,6 +131,9 @@ const (
 	// It is bypassed after two round trips above maxRelayRoundTrip.
 	negligibleRoundTrip = 20 * time.Millisecond
 	maxRelayRoundTrip   = 50 * time.Millisecond
+	// What the leader's stated latency exceeds backlogLatency by extends both that limit and the wait for a pong, by up to maxRelaySlack.
+	backlogLatency = 50 * time.Millisecond
+	maxRelaySlack  = 500 * time.Millisecond
 	// relayProbeInterval separates the pings of a bypassed relay.
 	relayProbeInterval = 250 * time.Millisecond
 	// relayRouteDelay is how much later than this member the relay may reach a leader.

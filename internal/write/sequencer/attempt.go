@@ -54,9 +54,12 @@ func (a *attempt) addTo(list *attemptList) { list.PushBack(a, &a.link) }
 func (s *Sequencer) markReady(current *attempt, isFirst bool) {
 	if s.readyBytes += current.byteCount; isFirst {
 		s.ready.PushFront(current, &current.link)
-	} else {
-		current.addTo(&s.ready)
+		return
 	}
+	if last := s.ready.GetLast(); current.Append.Frame == nil && last != nil && last.Append.Frame != nil {
+		s.hasUnframedAfterFrame = true
+	}
+	current.addTo(&s.ready)
 }
 
 // attemptSet is a set with constant-time removal and a deterministic order.

@@ -26,6 +26,8 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 		return nil
 	}
 	draft := &event.UnencodedBatch{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, Appends: s.batchAppends, StateChanges: s.conditions.TakeStateChanges()}
+	draft.TopicChangeIndex = s.conditions.GetTopicChangeIndex()
+	s.numberer.NumberBatch(draft, s.endOffset, s.conditions.GetView())
 	s.window.add(s.forming)
 	s.forming, s.batchAppends = inflightBatch{}, nil
 	s.lastIndex++
@@ -38,6 +40,9 @@ func (s *Sequencer) orderReadyAttempts(now clock.Instant) {
 	count, firstOffset := s.ready.Len(), s.endOffset
 	if appendBytes := s.readyBytes - count*attemptOverheadBytes; appendBytes > s.limits.BatchBytes {
 		count = count*s.limits.BatchBytes/appendBytes*9/8 + 1
+	}
+	if s.hasUnframedAfterFrame {
+		s.gatherUnframedAttempts()
 	}
 	s.forming = inflightBatch{appends: make(orderedAppends, 0, count), receipts: make(Replies, 0, count), builtAt: now}
 	s.batchAppends = make([]event.Append, 0, count)

@@ -52,6 +52,8 @@ func (s *Sequencer) expireAttempts(now clock.Instant) {
 			s.refuseAttempt(current, errChainIncomplete)
 		} else if current.isWaitingForPredecessor() && current.predecessor.status == statusAbsent {
 			s.refuseAttempt(current, newPredecessorMissingError(current))
+		} else if current.isKafkaBatchWithUnreadPredecessor() {
+			s.refuseAttempt(current, errPredecessorUnreadable)
 		} else if current.isHeld {
 			s.refuseAttempt(current, errExpiredWhileHeld)
 		} else {

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -76,5 +77,38 @@ func TestBatchEndsBeforeAFrameThatDoesNotFit(t *testing.T) {
 	s.Submit(0, second)
 	if !bytes.Contains(encodeNextBatch(s), firstFrame) || !bytes.Contains(encodeNextBatch(s), secondFrame) {
 		t.Error("a batch lacks its frame")
+	}
+}
+
+func TestUncompressedAppendsOfABatchShareOneFrame(t *testing.T) {
+	s := New(GetDefaultLimits(), event.LogPosition{})
+	for _, prefix := range []string{"a", "b"} {
+		framed, _ := newFramedRequests(t, prefix, func([]block.Entry) {})
+		s.Submit(0, framed)
+		s.Submit(0, []Request{{Append: newTopicAppend(prefix, "data"), Deadline: clock.Instant(testTimeout)}})
+	}
+	successor := Request{Append: newTopicAppend("successor", "data"), Deadline: clock.Instant(testTimeout)}
+	successor.Append.After = "a-0"
+	s.Submit(0, []Request{successor})
+	var unframedIndexes []string
+	for i, ordered := range s.NextBatch(0, 0).Appends {
+		if ordered.Frame == nil {
+			unframedIndexes = append(unframedIndexes, fmt.Sprint(ordered.RequestID, "@", i))
+		}
+	}
+	if actual, expected := strings.Join(unframedIndexes, " "), fmt.Sprint("a@0 b@1 successor@", 2+2*frameLength); actual != expected {
+		t.Errorf("the uncompressed appends are %s, expected %s", actual, expected)
+	}
+}
+
+func TestBacklogOfUncompressedAppendsDoesNotStarveAFrame(t *testing.T) {
+	s := New(GetDefaultLimits(), event.LogPosition{})
+	framed, _ := newFramedRequests(t, "a", func([]block.Entry) {})
+	s.Submit(0, framed)
+	for i := 0; s.readyBytes < 4*s.limits.BatchBytes; i++ {
+		s.Submit(0, []Request{{Append: newTopicAppend(fmt.Sprint("b-", i), "data"), Deadline: clock.Instant(testTimeout)}})
+	}
+	if appends := s.NextBatch(0, 0).Appends; !slices.ContainsFunc(appends, func(ordered event.Append) bool { return ordered.Frame != nil }) {
+		t.Errorf("the oldest appends are not among the %d of the next batch", len(appends))
 	}
 }

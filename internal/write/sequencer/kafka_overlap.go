@@ -9,20 +9,37 @@ import (
 // a stored one with another length is no duplicate. Only the leader sees both in the log's order.
 // The same holds for a batch of an old epoch that a gateway has delayed after its own check of the epoch.
 // Gateways commit each epoch to the replicated state before its first append, so that has the epochs of earlier terms.
+// They do the same with the sequence at which a producer continues without its earlier batches.
 
 var (
 	errEpochFenced         = problem.Errorf(problem.PredecessorMissing, "this Kafka producer has continued with a later epoch")
+	errBatchAbandoned      = &problem.Error{Code: problem.PredecessorMissing, Variant: problem.VariantAbandonedBatch, Detail: "this Kafka producer has continued without this batch"}
 	errEpochsUnknown       = problem.Errorf(problem.Overloaded, "the new leader has not yet loaded the epochs of Kafka producers; retry later")
 	errOverlapsCommitted   = problem.Errorf(problem.RequestIDConflict, "a stored batch of this Kafka producer has some of this batch's sequences")
 	errOverlapsUncommitted = problem.Errorf(problem.PredecessorMissing, "an uncommitted batch of this Kafka producer has some of this batch's sequences; retry later")
+	// errPredecessorUnreadable is not resent by the member, which decides how the producer's retry is ordered.
+	errPredecessorUnreadable = &problem.Error{
+		Code: problem.PredecessorMissing, Variant: problem.VariantArchiveFailure,
+		Detail: "the leader cannot read the preceding batch of this Kafka producer; send this one again once that is acknowledged",
+	}
 )
+
+// isKafkaBatchWithUnreadPredecessor reports whether a Kafka batch waits for a read of the log or the archive to confirm its predecessor.
+func (a *attempt) isKafkaBatchWithUnreadPredecessor() bool {
+	if !a.isWaitingForPredecessor() || !a.predecessor.isLookupDeferred || a.predecessor.hasHadAttempt {
+		return false
+	}
+	_, isBatch := event.ParseKafkaSequences(a.Append.RequestID, a.Append.EventCount)
+	return isBatch
+}
 
 // orderedSequences describes the last batch of a Kafka producer that this term has ordered.
 type orderedSequences struct {
 	end   int64
 	index event.Index
-	// hasStoredEpoch means that end is at least the start of the epoch that Sequencer.FindKafkaEpoch has returned.
-	hasStoredEpoch bool
+	// hasStoredStart means that end is at least what Sequencer.FindKafkaSequenceStart has returned for the batch that starts at checkedFirst.
+	hasStoredStart bool
+	checkedFirst   int64
 }
 
 func isKafkaEpoch(after string) bool {
@@ -43,12 +60,14 @@ func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
 		}
 	}
 	ordered := s.kafkaSequences.Get(sequences.ProducerKey)
-	if !ordered.hasStoredEpoch && s.FindKafkaEpoch != nil {
-		epoch, appliedIndex := s.FindKafkaEpoch(event.GetKafkaProducerName(source))
+	// Records with their own request IDs claim no sequences, so only the replicated state shows that their batch is abandoned.
+	hasBatchStart := !isBatch && event.IsKafkaBatchStart(source)
+	if (!ordered.hasStoredStart || hasBatchStart && sequences.First != ordered.checkedFirst) && s.FindKafkaSequenceStart != nil {
+		start, appliedIndex := s.FindKafkaSequenceStart(event.GetKafkaProducerName(source))
 		if appliedIndex < s.termStartIndex {
 			return errEpochsUnknown
 		}
-		ordered = orderedSequences{end: event.GetKafkaEpochStart(epoch), hasStoredEpoch: true}
+		ordered.end, ordered.hasStoredStart, ordered.checkedFirst = max(ordered.end, start), true, sequences.First
 	}
 	lastEnd := ordered.end
 	if s.GetIndexedSequenceEnd != nil {
@@ -57,6 +76,8 @@ func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
 	switch {
 	case sequences.IsFencedBy(lastEnd):
 		return errEpochFenced
+	case hasBatchStart && sequences.First < ordered.end:
+		return errBatchAbandoned
 	case !isBatch, request.After == "" && !sequences.IsFirstOfEpoch():
 		// Records with their own request IDs, and the batch that follows them, claim only their epoch. Their sequences may be reused.
 		ordered.end = max(ordered.end, sequences.GetEpochStart())

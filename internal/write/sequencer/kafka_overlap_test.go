@@ -1,12 +1,14 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
 
 // submitKafkaBatch submits the sequences from first up to, and excluding, end. producer is the middle of the request ID.
@@ -104,7 +106,9 @@ func TestNewLeaderTakesKafkaEpochsFromTheReplicatedState(t *testing.T) {
 	h.startTerm(GetDefaultLimits())
 	h.indexCommitted()
 	epochs, appliedIndex := map[string]int16{}, h.lastIndex-1
-	h.FindKafkaEpoch = func(producerName string) (int16, event.Index) { return epochs[producerName], appliedIndex }
+	h.FindKafkaSequenceStart = func(producerName string) (int64, event.Index) {
+		return event.GetKafkaEpochStart(epochs[producerName]), appliedIndex
+	}
 	h.requireError(problem.Overloaded, h.submitKafkaRecord("b", 0))
 
 	epochs, appliedIndex = map[string]int16{"7/5ca1-3": 1, "8": 2}, h.lastIndex
@@ -115,6 +119,34 @@ func TestNewLeaderTakesKafkaEpochsFromTheReplicatedState(t *testing.T) {
 	for i, current := range stored {
 		h.requireReceipt(current, event.Offset(i+2), false)
 	}
+}
+
+// wrong-2101. The abandoned batch has passed the check of its gateway, and its first record is stored.
+func TestKafkaRecordOfAnAbandonedBatchIsRefused(t *testing.T) {
+	h, start := newHarness(t, GetDefaultLimits()), int64(0)
+	h.FindKafkaSequenceStart = func(string) (int64, event.Index) { return start, h.lastIndex }
+	submitRecord := func(requestID string, firstSequence int64) *call {
+		request, _ := event.NewAppend(requestID, event.FormatKafkaBatchStart(event.KafkaBatchIDPrefix+"7/0/5ca1-3/", firstSequence), event.Event{})
+		submitted := h.submitCall(h.prepareCall(request, testTimeout))
+		h.finishLookups()
+		return submitted
+	}
+	// Without a fence, a producer may return to an earlier sequence.
+	stored := []*call{submitRecord("a", 5), submitRecord("b", 0)}
+	start = 2
+	stored = append(stored, submitRecord("d", 2))
+	h.requireError(problem.PredecessorMissing, submitRecord("c", 0))
+	start = 0 // The producer's entry is evicted.
+	h.requireError(problem.PredecessorMissing, submitRecord("c", 0))
+	h.commitAll()
+	for i, current := range stored {
+		h.requireReceipt(current, event.Offset(i+1), false)
+	}
+	h.startTerm(GetDefaultLimits())
+	h.indexCommitted()
+	h.FindKafkaSequenceStart = func(string) (int64, event.Index) { return 2, h.lastIndex }
+	h.requireError(problem.PredecessorMissing, submitRecord("c", 0))
+	h.requireReceipt(submitRecord("b", 0), 2, true)
 }
 
 // The epoch's first batch may have only duplicates with their own request IDs, which claim nothing.
@@ -150,4 +182,26 @@ func TestKafkaBatchThatOverlapsAnIndexedOneIsRefused(t *testing.T) {
 	successor := h.submitKafkaBatch("7/0", 10, 11)
 	h.commitAll()
 	h.requireReceipt(successor, 11, false)
+}
+
+func TestKafkaBatchIsRefusedIfItsPredecessorCannotBeRead(t *testing.T) {
+	const predecessor = event.KafkaBatchIDPrefix + "7/0/9"
+	for name, endWait := range map[string]func(*harness){
+		"failure": func(h *harness) { h.CompleteLookup(predecessor, dedup.Result{}, errors.New("the archive is down")) },
+		"timeout": func(h *harness) { h.advanceTime(testTimeout) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, GetDefaultLimits())
+			request, _ := event.NewReservedAppend(event.KafkaBatchIDPrefix+"7/0/10", predecessor, event.Event{})
+			batch, other := h.submitCall(h.prepareCall(request, testTimeout)), h.submitAppend("other", predecessor)
+			h.DeferLookup(predecessor)
+			endWait(h)
+			h.drainOutputs()
+			if h.requireError(problem.PredecessorMissing, batch); !problem.IsArchiveFailure(batch.err) {
+				t.Errorf("the batch got %v, expected the variant of an archive failure", batch.err)
+			}
+			h.requireError(problem.Overloaded, other)
+			h.requireLog()
+		})
+	}
 }

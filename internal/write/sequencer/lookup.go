@@ -46,13 +46,12 @@ func (s *Sequencer) CompleteLookup(requestID string, result dedup.Result, err er
 	if !state.isLookupDeferred {
 		s.lookups.inflightCount--
 	}
+	if err != nil {
+		s.refuseWaiters(state, err)
+	}
 	state.isLookupPending, state.isLookupDeferred = false, false
 	switch {
 	case err != nil:
-		refusal := problem.Errorf(problem.Overloaded, "the leader could not look up request ID %q: %v; retry later", requestID, err)
-		for state.waiters.GetFirst() != nil {
-			s.refuseAttempt(state.waiters.GetFirst(), refusal)
-		}
 	case result.IsFound:
 		state.status, state.original = statusCommitted, result.Original
 		s.routeAttempts(&state.waiters)
@@ -65,4 +64,15 @@ func (s *Sequencer) CompleteLookup(requestID string, result dedup.Result, err er
 		s.lookups.addIfUnresolved(state, 0)
 	}
 	s.ids.release(state)
+}
+
+func (s *Sequencer) refuseWaiters(state *idState, lookupError error) {
+	refusal := problem.Errorf(problem.Overloaded, "the leader could not look up request ID %q: %v; retry later", state.requestID, lookupError)
+	for waiter := state.waiters.GetFirst(); waiter != nil; waiter = state.waiters.GetFirst() {
+		if waiter.isKafkaBatchWithUnreadPredecessor() {
+			s.refuseAttempt(waiter, errPredecessorUnreadable)
+		} else {
+			s.refuseAttempt(waiter, refusal)
+		}
+	}
 }

@@ -17,10 +17,7 @@ type BlockReader struct {
 
 // ReadBlock returns one Request for each entry, without ContentDigest and AbsentBefore. It retains no Entry.
 func (r *BlockReader) ReadBlock(now clock.Instant, received *block.Block, sender block.Sender) []Request {
-	requests, totalCost := make([]Request, len(received.Entries)), 0
-	for i := range received.Entries {
-		totalCost += block.GetCost(&received.Entries[i].Append)
-	}
+	requests, totalCost := make([]Request, len(received.Entries)), received.GetCost()
 	arrival := admission.Departure{ClientBytes: received.InFlightBytes, BacklogBytes: r.Grantor.ObserveArrival(now, totalCost), Transit: received.GetTransitTime(now)}
 	var current *section
 	for i := range received.Entries {

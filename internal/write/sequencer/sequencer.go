@@ -18,12 +18,13 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/write/condition"
+	"github.com/quorlog/quorlog/internal/write/numbering"
 )
 
 // Request is one copy of an append that has reached the leader.
 type Request struct {
 	Append event.Append
-	// ContentDigest is that of Append.Payload. The Sequencer itself reads no payload.
+	// ContentDigest is that of Append.Payload.
 	ContentDigest dedup.ContentDigest
 	ChainPosition chain.Position
 	Deadline      clock.Instant
@@ -38,9 +39,9 @@ type Request struct {
 type Sequencer struct {
 	// GetIndexedSequenceEnd, unless nil, is dedup.Index.GetKafkaSequenceEnd.
 	GetIndexedSequenceEnd func(producerKey uint64) int64
-	// FindKafkaEpoch, unless nil, takes event.GetKafkaProducerName. It returns that producer's epoch in the
-	// replicated state, which has applied at least the batches through appliedIndex.
-	FindKafkaEpoch func(producerName string) (epoch int16, appliedIndex event.Index)
+	// FindKafkaSequenceStart, unless nil, takes event.GetKafkaProducerName. It returns the lowest event.KafkaSequences.First
+	// of that producer that is not fenced in the replicated state, which has applied at least the batches through appliedIndex.
+	FindKafkaSequenceStart func(producerName string) (start int64, appliedIndex event.Index)
 	// GetConditionView is logstate.Replica.GetConditionView. If it is nil, no condition is checked.
 	GetConditionView func() *logstate.ConditionView
 	// StartVersionLookup is logstate.Replica.StartVersionLookup. It is set with GetConditionView.
@@ -67,6 +68,7 @@ type Sequencer struct {
 	lookups    lookupQueue
 	window     window
 	conditions *condition.Checker
+	numberer   numbering.Numberer
 	// kafkaSequences is keyed by event.KafkaSequences.ProducerKey.
 	kafkaSequences chain.Table[orderedSequences]
 
@@ -75,6 +77,8 @@ type Sequencer struct {
 	// ready holds attempts whose request ID was absent when they were queued.
 	ready      attemptList
 	readyBytes int
+	// hasUnframedAfterFrame is true if ready may have an attempt without Append.Frame behind one with it.
+	hasUnframedAfterFrame bool
 	// released holds attempts whose chain has changed, until NextBatch routes them.
 	released attemptList
 	// awaitingCommit holds settled duplicates, by ascending requiredCommitIndex.

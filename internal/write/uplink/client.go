@@ -31,7 +31,9 @@ type ClientConfig struct {
 	// MaxPendingBytes and ClientWindowBytes are as in forward.Config.
 	MaxPendingBytes   int
 	ClientWindowBytes int
-	RelayMode         RelayMode
+	// GetPendingLimit, unless nil, lowers MaxPendingBytes at each tick. It must not call the Client.
+	GetPendingLimit func() int
+	RelayMode       RelayMode
 	// MaySuspendProcess lets a process with one thread sleep between its steps under load. It suits gateways, which have no other urgent work.
 	MaySuspendProcess bool
 	Logger            *slog.Logger

@@ -24,6 +24,7 @@ import (
 type dispatcher struct {
 	memberName        string
 	maySuspendProcess bool
+	getPendingLimit   func() int
 	inbox             inbox
 	localSteps        localStepQueue
 
@@ -60,7 +61,7 @@ func (f outcomeCompletion) complete(outcome forward.Outcome) { f(outcome) }
 func newDispatcher(config *ClientConfig, receiptKey block.ReceiptKey) *dispatcher {
 	forwarderConfig := forward.Config{MaxPendingBytes: config.MaxPendingBytes, ClientWindowBytes: config.ClientWindowBytes, Seed: rand.Uint64(), ReceiptKey: receiptKey}
 	return &dispatcher{
-		memberName: config.Dialer.Identity.Name, maySuspendProcess: config.MaySuspendProcess,
+		memberName: config.Dialer.Identity.Name, maySuspendProcess: config.MaySuspendProcess, getPendingLimit: config.GetPendingLimit,
 		forwarder: forward.New[attemptToken](forwarderConfig, clock.Now()), peers: map[string]*voterPeer{}, steps: stepState{due: notify.NewSignal()},
 	}
 }
@@ -89,6 +90,9 @@ func (d *dispatcher) startTimers(ctx context.Context, goroutines *sync.WaitGroup
 func (d *dispatcher) handleTimer() {
 	d.applyInput(func(now clock.Instant) {
 		d.timerDeadline = clock.Never
+		if d.getPendingLimit != nil {
+			d.forwarder.SetMaxPendingBytes(d.getPendingLimit())
+		}
 		d.forwarder.ProbeKernels(now, d.getKernelSilence)
 		d.forwarder.Tick(now)
 	})

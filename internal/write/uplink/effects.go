@@ -153,7 +153,7 @@ func (w *deferredWork) flushAndComplete() {
 	w.effects.PeerReplies.Deliver()
 	for i := range w.effects.Results {
 		result := &w.effects.Results[i]
-		if w.releasesMemory && result.Problem == nil {
+		if w.releasesMemory {
 			result.Token.memory.Release()
 		}
 		result.Token.complete(result.Outcome)

@@ -15,10 +15,10 @@ func TestMemoryOfAnAppendIsReusedOnlyWhenNothingCanReadIt(t *testing.T) {
 		isSending, isReused bool
 		outcome             forward.Outcome
 	}{
-		"stored":                      {isReused: true},
-		"an earlier step is encoded":  {isSending: true},
-		"a local leader may read it":  {localServer: new(Server)},
-		"the caller may append again": {outcome: forward.Outcome{Problem: &problem.Error{Code: problem.Overloaded}}},
+		"stored":                     {isReused: true},
+		"an earlier step is encoded": {isSending: true},
+		"a local leader may read it": {localServer: new(Server)},
+		"refused":                    {isReused: true, outcome: forward.Outcome{Problem: &problem.Error{Code: problem.Overloaded}}},
 	} {
 		driver, isReused := new(dispatcher), false
 		driver.localServer, driver.steps.isSending = test.localServer, test.isSending

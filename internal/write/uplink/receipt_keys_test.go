@@ -11,7 +11,7 @@ import (
 
 func TestReceiptKeyOfADepartedMemberIsRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var table receiptKeyTable
+		table := receiptKeyTable{byMember: map[string]*storedReceiptKey{}}
 		connectMember := func(name string) (disconnect func()) {
 			ctx, cancel := context.WithCancel(t.Context())
 			if err := table.storeKey(ctx, name, new(block.ReceiptKey)[:]); err != nil {

@@ -26,7 +26,7 @@ import (
 // Leader executes operations on a voter. Each method fails with problem.NotLeader while the
 // voter does not lead. problem.RequestIDConflict must refer to a committed append.
 type Leader interface {
-	// PrepareBlock does the work on requests that needs no order. submit must follow once, and gives each request its replies. Neither waits for over a millisecond.
+	// PrepareBlock does the work on requests that needs no order. submit must follow once, and gives each request its replies. Neither waits for over a few milliseconds.
 	PrepareBlock(requests []sequencer.Request) (submit func())
 	service.RequestFinder
 	service.CommitConfirmer
@@ -65,6 +65,7 @@ type Server struct {
 	leadershipChanged notify.Signal
 	receiptKeys       receiptKeyTable
 	blocks            sequencer.BlockReader
+	gate              readGate
 	// These count what has arrived from other hosts since the last interval of load.
 	remoteReadCount, remoteFrameCount atomic.Int64
 	loadSurged                        notify.Signal
@@ -93,10 +94,11 @@ func NewServer(config ServerConfig) *Server {
 	s := &Server{
 		config: config, leadershipChanged: notify.NewSignal(), loadSurged: notify.NewSignal(),
 		groups: map[*transport.Conn]int{}, urgentUntil: map[*transport.Conn]time.Time{},
-		probedGateways: map[*transport.Conn]*slowgateway.Gateway{},
+		probedGateways: map[*transport.Conn]*slowgateway.Gateway{}, receiptKeys: receiptKeyTable{byMember: map[string]*storedReceiptKey{}},
 	}
 	s.blocks.FindAuthenticator = s.receiptKeys.findAuthenticator
 	s.blocks.Grantor.MaxPendingBytes = config.MaxPendingBytes
+	s.gate.getBacklogBytes, s.gate.maxBacklogBytes = s.blocks.Grantor.GetBacklogBytes, int(gateQueueShare*float64(config.MaxPendingBytes))
 	config.Client.setLocalServer(s)
 	return s
 }
@@ -175,9 +177,11 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 func (s *Server) handleBlock(conn *transport.Conn, payload []byte, turn *readTurn) (appendCount int, err error) {
 	err = decodeBlockFrame(payload, func(received *block.Block) {
 		appendCount = len(received.Entries)
-		if turn.isEnded(clock.Now(), received) {
+		now := clock.Now()
+		if turn.isEnded(now, received) {
 			runtime.Gosched()
 		}
+		s.gate.waitForCapacity(now, received)
 		s.submitBlock(received, blockSender{conn})
 	})
 	return appendCount, err

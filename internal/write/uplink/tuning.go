@@ -80,3 +80,13 @@ const (
 	// receiptKeyRetention is the least time for which a key outlasts its connection.
 	receiptKeyRetention = 24 * time.Hour
 )
+
+// The leader's readGate.
+const (
+	// It closes at gateQueueShare of the leader's queue. That exceeds any backlog that the credit permits,
+	// and leaves room for the queue's higher charge for a small append.
+	gateQueueShare   = 0.72
+	gatePollInterval = time.Millisecond
+	// stalledGatePollCount polls take half of the time for which members wait for the answer to a ping.
+	stalledGatePollCount = 500
+)

@@ -106,7 +106,7 @@ func TestOversizedGroupGetsAnErrorThatClientsReport(t *testing.T) {
 		_, err := f.JoinGroup(f.t.Context(), Client{}, request)
 		f.expectError(err, kerr.GroupMaxSizeReached)
 		f.expectHeartbeat(first, nil)
-		full := newFixture(f.t, kafkastate.Store{State: servicetest.NewState(0), GetFeatureLevel: servicetest.GetMaxFeatureLevel}, "a")
+		full := newFixture(f.t, kafkastate.NewStore(servicetest.NewState(0), servicetest.GetMaxFeatureLevel), "a")
 		<-full.startJoin(f.t.Context(), Sender{}, kerr.GroupMaxSizeReached)
 	})
 }

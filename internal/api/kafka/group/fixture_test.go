@@ -43,7 +43,7 @@ func newFixture(t *testing.T, store kafkastate.Store, candidates ...string) fixt
 // runAtLevel starts without a group at the member "a".
 func runAtLevel(t *testing.T, level wire.FeatureLevel, test func(f fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(newFixture(t, kafkastate.Store{State: servicetest.NewState(10), GetFeatureLevel: func() wire.FeatureLevel { return level }}, "a"))
+		test(newFixture(t, kafkastate.NewStore(servicetest.NewState(10), func() wire.FeatureLevel { return level }), "a"))
 	})
 }
 
@@ -161,7 +161,7 @@ func (f fixture) expectState(expected state) {
 
 // The first use of the store's compressor and decompressor creates channels, which must belong to no bubble.
 func TestMain(m *testing.M) {
-	store := kafkastate.Store{State: servicetest.NewState(1), GetFeatureLevel: servicetest.GetMaxFeatureLevel}
+	store := kafkastate.NewStore(servicetest.NewState(1), servicetest.GetMaxFeatureLevel)
 	entry, _ := store.GetGroupEntry(context.Background(), "g")
 	_, _ = store.ReplaceGroup(context.Background(), entry, kafkastate.Membership{})
 	_, _, _ = store.GetGroup(context.Background(), "g")

@@ -95,7 +95,7 @@ func TestCompetingCoordinatorsAgreeOnAssignmentsAndLoseNoConsumer(t *testing.T) 
 	for index := range coordinatorCount {
 		name := fmt.Sprint(index)
 		r.coordinators = append(r.coordinators, NewCoordinator(Config{
-			Name: name, Store: kafkastate.Store{State: unreliableState{r.state}, GetFeatureLevel: servicetest.GetMaxFeatureLevel},
+			Name: name, Store: kafkastate.NewStore(unreliableState{r.state}, servicetest.GetMaxFeatureLevel),
 			ListCandidates: func(string) []string { return []string{name} }, Logger: slog.New(slog.DiscardHandler),
 		}))
 		defer r.coordinators[index].UnloadGroups()

@@ -48,13 +48,14 @@ type SequenceRange struct{ First, End kafkastate.Sequence }
 type Run struct {
 	identity Identity
 	// isRetry means that the connection's previous run included this one's first batch, and no failed batch before it.
+	// It is false if no split batch has reached PlanBatch, so that each meets CheckOrder once.
 	isRetry bool
 	// hasSplitBatch means that a batch's predecessor need not be stored under its sequence. A retry inherits it.
 	hasSplitBatch bool
 	// checkedRange is that of the last RecordOverlapCheck. A retry inherits it.
 	checkedRange SequenceRange
-	// trimmedEnd is the sequence before which RecordTrimmedPredecessor has declared the batch trimmed. A retry inherits it.
-	trimmedEnd kafkastate.Sequence
+	// unknownEnd is the sequence after the predecessor of the last RecordUnknownPredecessor. A retry inherits it.
+	unknownEnd kafkastate.Sequence
 
 	// These fields are from the producer's entry, which was last confirmed for a batch that arrived at lastBatchTime.
 	storedFloor    kafkastate.Sequence
@@ -86,8 +87,8 @@ func NewRun(identity Identity, header Header, chainID uint64, previous *Run) Run
 		return run
 	}
 	recordIndex := previous.recordCount - int64((previous.nextSequence.Wrap()-header.FirstSequence)&math.MaxInt32)
-	run.isRetry = recordIndex >= 0 && recordIndex <= previous.acknowledgedRecordCount
-	run.hasSplitBatch, run.checkedRange, run.trimmedEnd = previous.hasSplitBatch, previous.checkedRange, previous.trimmedEnd
+	run.isRetry = previous.hasSplitBatch && recordIndex >= 0 && recordIndex <= previous.acknowledgedRecordCount
+	run.hasSplitBatch, run.checkedRange, run.unknownEnd = previous.hasSplitBatch, previous.checkedRange, previous.unknownEnd
 	// The successor of the rejected batch is sent again, and would find the other records' request ID.
 	if reuse := previous.failure; reuse.outcome == OutcomeReused && reuse.batch.EndSequence.Wrap() == header.FirstSequence {
 		run.failure = failure{outcome: OutcomeReused, batch: Batch{number: -1, EndSequence: reuse.batch.EndSequence}}
@@ -118,8 +119,8 @@ func (r *Run) GetEntryQuery(now time.Time, declaredCount int) (query kafkastate.
 	}
 	// A run keeps its unwrapped sequence, because the producer may have advanced by any distance while this batch waited.
 	query = kafkastate.BatchHeader{Epoch: r.identity.Epoch, First: r.nextSequence, IsUnwrapped: r.recordCount > 0, RecordCount: declaredCount}
-	// A leader that has restarted would store an abandoned predecessor behind the retry that names none.
-	query.ClosesEarlierSequences = r.batchCount == 0 && !r.hasSplitBatch && r.trimmedEnd > 0 && r.nextSequence.Wrap() == r.trimmedEnd.Wrap()
+	// The leader would store an abandoned predecessor behind the retry that names none: after its restart, or at any time if the batches are split.
+	query.ClosesEarlierSequences = r.batchCount == 0 && r.unknownEnd > 0 && r.nextSequence.Wrap() == r.unknownEnd.Wrap()
 	isStale := now.Sub(r.lastBatchTime) > MaxBatchGap || r.nextSequence.GetFloor() > r.storedFloor || declaredCount > r.maxRecordCount
 	return query, r.identity.IsIdempotent() && isStale
 }
@@ -140,8 +141,8 @@ type Plan struct {
 	IsSplit bool
 	// IsFirst means that this run has not appended the predecessor.
 	IsFirst bool
-	// FollowsTrimmedBatch means that the append names no predecessor, because of RecordTrimmedPredecessor.
-	FollowsTrimmedBatch bool
+	// FollowsUnknownBatch means that the append names no predecessor, because of RecordUnknownPredecessor.
+	FollowsUnknownBatch bool
 	// IsUnordered means that neither `after` nor the chain orders this attempt. See CheckOrder.
 	IsUnordered bool
 	// MaxOverlapCount, unless 0, bounds the length of a stored batch that may start at the same sequence and end at another.
@@ -161,8 +162,8 @@ func (r *Run) PlanBatch(appends []event.Append) Plan {
 			appends[i].RequestID = r.identity.FormatRequestID(plan.Sequences.End) + suffix
 		}
 	}
-	plan.FollowsTrimmedBatch = !r.hasSplitBatch && r.trimmedEnd > 0 && r.nextSequence == r.trimmedEnd
-	if !r.hasSplitBatch && !plan.FollowsTrimmedBatch {
+	plan.FollowsUnknownBatch = !r.hasSplitBatch && r.unknownEnd > 0 && r.nextSequence == r.unknownEnd
+	if !r.hasSplitBatch && !plan.FollowsUnknownBatch {
 		appends[0].After = r.identity.FormatRequestID(r.nextSequence)
 	}
 	plan.IsUnordered = r.hasSplitBatch && plan.IsFirst && r.nextSequence > 0 && !r.isRetry
@@ -188,8 +189,9 @@ func (p Plan) CheckOrder(storedEnd kafkastate.Sequence) error {
 // RecordOverlapCheck spares a retry with these sequences the search for an overlap.
 func (r *Run) RecordOverlapCheck(checked SequenceRange) { r.checkedRange = checked }
 
-// RecordTrimmedPredecessor lets the retry of the batch with these sequences name no predecessor.
-func (r *Run) RecordTrimmedPredecessor(refused SequenceRange) { r.trimmedEnd = refused.First }
+// RecordUnknownPredecessor lets the retry of the batch with these sequences name no predecessor, because that may be trimmed, in an unreadable archive, or split.
+// The retry closes the earlier sequences.
+func (r *Run) RecordUnknownPredecessor(refused SequenceRange) { r.unknownEnd = refused.First }
 
 // RecordArrival takes the arrival time of a batch whose epoch is current.
 func (r *Run) RecordArrival(arrivalTime time.Time) { r.lastBatchTime = arrivalTime }

@@ -128,13 +128,14 @@ func (s Store) updateProducer(ctx context.Context, key ProducerKey, epoch int16,
 // GetProducerEntryKey takes event.GetKafkaProducerName.
 func GetProducerEntryKey(producerName string) string { return producerPrefix + producerName }
 
-// GetProducerEpoch returns 0 for an absent entry, and for an invalid one, whose batches LocateBatch refuses.
-func GetProducerEpoch(entry service.StateEntry) int16 {
+// GetSequenceStart returns the lowest event.KafkaSequences.First that the producer's entry does not fence.
+// That is 0 for an absent entry, and for an invalid one, whose batches LocateBatch refuses.
+func GetSequenceStart(entry service.StateEntry) int64 {
 	decoded, err := decodeProducer(entry.Value)
 	if err != nil {
 		return 0
 	}
-	return decoded.Epoch
+	return event.GetKafkaEpochStart(decoded.Epoch) + int64(decoded.ClosedEnd)
 }
 
 func (p Producer) needsExtendedFormat() bool {

@@ -5,6 +5,7 @@
 //	                               version u8 = 3 | coordinator name bytes | state bytes | protocol type bytes, with a Membership attached
 //	kafka/producer/ID[/PARTITION]  version u8 = 1 | epoch uvarint | sequence floor uvarint
 //	                               version u8 = 2 | epoch uvarint | sequence floor uvarint | reused end uvarint | maximum record count uvarint
+//	                               version u8 = 3 | the fields of version 2 | closed end uvarint
 //
 // A group has an entry while it may have consumers. ID is decimal.
 package kafkastate
@@ -12,6 +13,8 @@ package kafkastate
 import (
 	"context"
 	"errors"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -48,6 +51,12 @@ type Store struct {
 	State State
 	// GetFeatureLevel returns the cluster's level.
 	GetFeatureLevel func() wire.FeatureLevel
+	evictions       *singleflight.Group
+}
+
+// NewStore returns a Store whose copies share their evictions.
+func NewStore(state State, getFeatureLevel func() wire.FeatureLevel) Store {
+	return Store{State: state, GetFeatureLevel: getFeatureLevel, evictions: new(singleflight.Group)}
 }
 
 // WaitForOrderedBatches returns once all batches that the leader had ordered are committed or lost.
@@ -76,7 +85,7 @@ func (s Store) replaceEntry(ctx context.Context, expected event.StateCondition, 
 		if !errors.Is(err, problem.TooLarge) {
 			return version, err
 		}
-		if err := s.evictEntry(ctx); err != nil {
+		if _, err, _ := s.evictions.Do("", func() (any, error) { return nil, s.evictEntries(ctx) }); err != nil {
 			return 0, err
 		}
 	}

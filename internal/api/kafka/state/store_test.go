@@ -1,10 +1,12 @@
 package kafkastate
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ import (
 
 func TestBatchesAndTheirRetriesUnwrapThroughManyWraps(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		store, next := Store{State: servicetest.NewState(1)}, Sequence(0)
+		store, next := NewStore(servicetest.NewState(1), servicetest.GetMaxFeatureLevel), Sequence(0)
 		for range 100 {
 			next += Sequence(rapid.SampledFrom([]int{1, floorStep / 3, floorStep - 1, floorStep}).Draw(t, "advance"))
 			retried := max(next-Sequence(rapid.IntRange(0, floorStep).Draw(t, "retry distance")), 0)
@@ -39,7 +41,7 @@ func createGroup(t *testing.T, store Store, name string) (GroupEntry, error) {
 }
 
 func TestFullNamespaceEvictsTheOldestGroupBelowLevel4AndKeepsProducers(t *testing.T) {
-	store, ctx := Store{State: servicetest.NewState(3), GetFeatureLevel: func() wire.FeatureLevel { return wire.FeatureLevel3 }}, t.Context()
+	store, ctx := NewStore(servicetest.NewState(3), func() wire.FeatureLevel { return wire.FeatureLevel3 }), t.Context()
 	if _, err := store.LocateBatch(ctx, ProducerKey{ID: 7}, BatchHeader{Epoch: 1}); err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +57,7 @@ func TestFullNamespaceEvictsTheOldestGroupBelowLevel4AndKeepsProducers(t *testin
 }
 
 func TestNothingEvictsAGroupFromLevel4(t *testing.T) {
-	store, ctx := Store{State: servicetest.NewState(2), GetFeatureLevel: servicetest.GetMaxFeatureLevel}, t.Context()
+	store, ctx := NewStore(servicetest.NewState(2), servicetest.GetMaxFeatureLevel), t.Context()
 	written, err := createGroup(t, store, "billing")
 	for producerID := range int64(2) {
 		_, locateError := store.LocateBatch(ctx, ProducerKey{ID: producerID}, BatchHeader{Epoch: 1})
@@ -67,8 +69,39 @@ func TestNothingEvictsAGroupFromLevel4(t *testing.T) {
 	}
 }
 
+// listCounter counts the calls of ListState.
+type listCounter struct {
+	State
+	count atomic.Int64
+}
+
+func (c *listCounter) ListState(ctx context.Context, prefix string) ([]service.StateEntry, error) {
+	c.count.Add(1)
+	return c.State.ListState(ctx, prefix)
+}
+
+// hang-2100. A fleet that changes its gateway writes more entries than the namespace holds.
+func TestOneEvictionMakesRoomForManyProducers(t *testing.T) {
+	const capacity, freedCount = retainedProducerCount + 400, 400 / evictionDivisor
+	state := &listCounter{State: servicetest.NewState(capacity)}
+	store := NewStore(state, servicetest.GetMaxFeatureLevel)
+	for producerID := range int64(capacity + freedCount) {
+		if _, err := store.LocateBatch(t.Context(), ProducerKey{ID: producerID}, BatchHeader{First: 1, ClosesEarlierSequences: true}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if listCount := state.count.Load(); listCount != 1 {
+		t.Errorf("%d writes to the full namespace needed %d lists, expected 1", freedCount, listCount)
+	}
+	for producerID, expected := range map[int64]bool{freedCount - 1: false, freedCount: true} {
+		if located, _ := store.LocateBatch(t.Context(), ProducerKey{ID: producerID}, BatchHeader{}); located.IsFenced != expected {
+			t.Errorf("producer %d has isFenced=%t, expected %t", producerID, located.IsFenced, expected)
+		}
+	}
+}
+
 func TestEvictionKeepsTheFloorOfAnOldProducer(t *testing.T) {
-	store := Store{State: servicetest.NewState(retainedProducerCount + 1), GetFeatureLevel: servicetest.GetMaxFeatureLevel}
+	store := NewStore(servicetest.NewState(retainedProducerCount+1), servicetest.GetMaxFeatureLevel)
 	requireSequence := func(producerID int64, epoch int16, expected Sequence) {
 		if actual, err := store.LocateBatch(t.Context(), ProducerKey{ID: producerID}, BatchHeader{Epoch: epoch, First: Sequence(expected.Wrap())}); actual.First != expected || err != nil {
 			t.Fatalf("producer %d got sequence %d and error %v, expected %d", producerID, actual.First, err, expected)
@@ -97,7 +130,7 @@ func TestEntriesHaveTheReleasedFormat(t *testing.T) {
 
 func TestExtendedProducerEntryNeedsFeatureLevel3(t *testing.T) {
 	for level, expected := range map[wire.FeatureLevel]string{wire.FeatureLevel2: "\x01\x01\x00", wire.FeatureLevel3: "\x02\x01\x00\x41\x80\x01"} {
-		store := Store{State: servicetest.NewState(1), GetFeatureLevel: func() wire.FeatureLevel { return level }}
+		store := NewStore(servicetest.NewState(1), func() wire.FeatureLevel { return level })
 		_, locateError := store.LocateBatch(t.Context(), ProducerKey{ID: 7}, BatchHeader{Epoch: 1, RecordCount: 65})
 		recordError := store.RecordReuse(t.Context(), ProducerKey{ID: 7}, 1, 65)
 		if entry, _ := store.getEntry(t.Context(), producerPrefix+"7"); string(entry.Value) != expected || locateError != nil || recordError != nil {
@@ -108,7 +141,7 @@ func TestExtendedProducerEntryNeedsFeatureLevel3(t *testing.T) {
 
 func TestClosedSequencesAreFencedFromLevel4UntilTheNextEpoch(t *testing.T) {
 	for _, level := range []wire.FeatureLevel{wire.FeatureLevel3, wire.FeatureLevel4} {
-		store := Store{State: servicetest.NewState(1), GetFeatureLevel: func() wire.FeatureLevel { return level }}
+		store := NewStore(servicetest.NewState(1), func() wire.FeatureLevel { return level })
 		for _, header := range []BatchHeader{{First: 5, ClosesEarlierSequences: true}, {First: 4}, {First: 5}, {Epoch: 1}} {
 			expected := header.First == 4 && level == wire.FeatureLevel4
 			if located, err := store.LocateBatch(t.Context(), ProducerKey{ID: 7}, header); located.IsFenced != expected || err != nil {
@@ -122,7 +155,7 @@ func TestGroupEntryHasTheFormatOfItsFeatureLevel(t *testing.T) {
 	for level, expected := range map[wire.FeatureLevel]string{
 		wire.FeatureLevel2: "\x01\x01g", wire.FeatureLevel3: "\x02\x01g\xe8\x07", wire.FeatureLevel4: "\x03\x01g\x01S\x01c",
 	} {
-		store := Store{State: servicetest.NewState(1), GetFeatureLevel: func() wire.FeatureLevel { return level }}
+		store := NewStore(servicetest.NewState(1), func() wire.FeatureLevel { return level })
 		written, err := createGroup(t, store, "billing")
 		stored, _ := store.GetGroupEntry(t.Context(), "billing")
 		entry, _ := store.getEntry(t.Context(), groupPrefix+"billing")

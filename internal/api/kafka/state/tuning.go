@@ -6,6 +6,11 @@ import "github.com/quorlog/quorlog/internal/state/logstate"
 const (
 	// retainedProducerCount is the number of producer entries up to which only groups are evicted.
 	retainedProducerCount = logstate.MaxNamespaceKeys / 2
+	// evictionDivisor gives the share of the entries above retainedProducerCount that one eviction deletes.
+	// Each eviction lists the namespace, and a fleet that changes its gateway writes an entry for each partition of each producer.
+	evictionDivisor = 4
+	// maxConcurrentEvictions is a quarter of the queries that the leader runs for one member.
+	maxConcurrentEvictions = 256
 	// floorStep is the distance between stored floors. With a quarter of the modulus, both the
 	// producer's next batches and its retries are nearer to the floor than any alias of theirs.
 	floorStep = sequenceModulus / 4

@@ -3,16 +3,16 @@
 package recycle
 
 import (
-	"math/bits"
 	"sync"
 	"sync/atomic"
 )
 
 const (
-	minBytes   = 512
-	classCount = 5
+	// The sizes are multiples of classBytes. Queues count only the requested bytes, so powers of two could double their memory.
+	classBytes = 512
+	classCount = 16
 	// MaxBytes is the size of the largest Buffer.
-	MaxBytes = minBytes << (classCount - 1)
+	MaxBytes = classBytes * classCount
 )
 
 var pools [classCount]sync.Pool
@@ -25,17 +25,17 @@ type Buffer struct {
 	referenceCount atomic.Int32
 }
 
-func getPool(byteCount int) (pool *sync.Pool, classBytes int) {
-	class := bits.Len(uint(max(byteCount-1, 0) / minBytes))
-	return &pools[class], minBytes << class
+func getPool(byteCount int) (pool *sync.Pool, bufferBytes int) {
+	class := max(byteCount-1, 0) / classBytes
+	return &pools[class], (class + 1) * classBytes
 }
 
 // GetBuffer returns a Buffer with one reference and at least byteCount bytes. byteCount is at most MaxBytes.
 func GetBuffer(byteCount int) *Buffer {
-	pool, classBytes := getPool(byteCount)
+	pool, bufferBytes := getPool(byteCount)
 	buffer, isPooled := pool.Get().(*Buffer)
 	if !isPooled {
-		buffer = &Buffer{Bytes: make([]byte, classBytes)}
+		buffer = &Buffer{Bytes: make([]byte, bufferBytes)}
 	}
 	return buffer.Retain()
 }

@@ -2,10 +2,10 @@ package recycle
 
 import "testing"
 
-func TestBufferHasLessThanTwiceTheRequestedBytes(t *testing.T) {
-	for byteCount := minBytes; byteCount <= MaxBytes; byteCount++ {
+func TestBufferExceedsTheRequestedBytesByLessThanOneClass(t *testing.T) {
+	for byteCount := 1; byteCount <= MaxBytes; byteCount++ {
 		buffer := GetBuffer(byteCount)
-		if length := len(buffer.Bytes); length < byteCount || length >= 2*byteCount {
+		if length := len(buffer.Bytes); length < byteCount || length >= byteCount+classBytes {
 			t.Fatalf("a buffer for %d bytes has %d", byteCount, length)
 		}
 		buffer.Release()

@@ -14,7 +14,7 @@ type Request struct {
 	Position Position
 	Deadline time.Time
 	Callback service.AppendCallback
-	// Memory, unless nil, holds Append.Payload. The last appender may release it before Callback gets a receipt.
+	// Memory, unless nil, holds Append.Payload. The last appender may release it before it calls Callback, whatever the outcome.
 	Memory *recycle.Buffer
 }
 

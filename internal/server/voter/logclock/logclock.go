@@ -18,6 +18,8 @@ const (
 	ReadingInterval = 250 * time.Millisecond
 	// Tolerance is the largest difference from the majority's time at which a clock counts as correct.
 	Tolerance = 2 * time.Second
+	// RetryDelay separates the calls of SelectTimestamp while it has no result.
+	RetryDelay = 5 * time.Millisecond
 	// maxStep bounds the time that is counted between two calls. Without it, a jump of this voter's
 	// monotonic clock would advance the readings of all voters.
 	maxStep = 4 * ReadingInterval
@@ -67,7 +69,21 @@ func (c *Clock) ObserveReading(now clock.Instant, voter int, wallTime event.Time
 // observeOwnClock is ObserveReading for this voter, whose log ends with logTime.
 func (c *Clock) observeOwnClock(now clock.Instant, wallTime, logTime event.Timestamp) {
 	c.ObserveReading(now, c.self, wallTime)
+	c.discardStaleReadings(wallTime)
 	c.inferMissingReadings(logTime)
+}
+
+// discardStaleReadings forgets, for maxStep after a pause, the readings that are behind this voter's wallTime.
+// They may predate the pause, and would then outvote the correct clocks.
+func (c *Clock) discardStaleReadings(wallTime event.Timestamp) {
+	if c.elapsed >= c.staleUntil {
+		return
+	}
+	for voter, current := range c.readings {
+		if current.exists && subtract(wallTime, c.estimateWallTime(current)) > Tolerance {
+			c.readings[voter] = reading{}
+		}
+	}
 }
 
 // inferMissingReadings gives each voter without a reading the time on which a majority agrees, as if it had
@@ -99,11 +115,8 @@ func (c *Clock) advanceElapsed(now clock.Instant) {
 		c.staleUntil = c.elapsed + maxStep
 	}
 	c.lastCall = max(c.lastCall, now)
-	for voter, current := range c.readings {
-		// The inferred time lags by the part of step that is not counted.
-		if current.isInferred && step > maxStep+Tolerance {
-			c.readings[voter] = reading{}
-		}
+	if step > maxStep+Tolerance {
+		clear(c.readings) // Each lags by the part of step that is not counted, even if this voter's clock is too wrong to show that.
 	}
 	c.discardWrongReadings()
 }
@@ -111,12 +124,7 @@ func (c *Clock) advanceElapsed(now clock.Instant) {
 // discardWrongReadings forgets the old readings that disagree with the majority, as long as a majority
 // of readings remains. Nothing corrects them, so voters that stop one by one with wrong clocks would become a majority.
 func (c *Clock) discardWrongReadings() {
-	readingCount := 0
-	for _, current := range c.readings {
-		if current.exists {
-			readingCount++
-		}
-	}
+	readingCount := c.countReadings()
 	for voter, current := range c.readings {
 		if readingCount > c.getMajority() && current.exists && c.elapsed-current.arrivalTime > maxReadingAge &&
 			subtract(c.estimateWallTime(current), c.estimateMajorityTime(math.MinInt64)).Abs() > Tolerance {
@@ -125,10 +133,25 @@ func (c *Clock) discardWrongReadings() {
 	}
 }
 
+func (c *Clock) countReadings() (count int) {
+	for _, current := range c.readings {
+		if current.exists {
+			count++
+		}
+	}
+	return count
+}
+
 // SelectTimestamp returns the timestamp of a batch that follows one with logTime. It is wallTime,
 // this voter's own clock, unless that is beyond Tolerance or below logTime.
+//
+// After a pause it returns 0 until a majority has readings again, because only other voters can tell a pause
+// from a jump of both own clocks. The caller must then build no batch, and call again after RetryDelay.
 func (c *Clock) SelectTimestamp(now clock.Instant, wallTime, logTime event.Timestamp) event.Timestamp {
 	c.observeOwnClock(now, wallTime, logTime)
+	if c.staleUntil > 0 && c.countReadings() < c.getMajority() {
+		return 0
+	}
 	if majorityTime := c.estimateMajorityTime(logTime); subtract(wallTime, majorityTime).Abs() > Tolerance {
 		wallTime = majorityTime
 	}

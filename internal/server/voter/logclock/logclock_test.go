@@ -34,7 +34,7 @@ func newClock(clockErrors ...time.Duration) *Clock {
 	return c
 }
 
-func expectTimestampError(t *testing.T, timestamp event.Timestamp, expected time.Duration) {
+func expectTimestampError(t rapid.TB, timestamp event.Timestamp, expected time.Duration) {
 	t.Helper()
 	if actual := subtract(timestamp, getWallTime(0)); actual != expected {
 		t.Fatalf("the timestamp is %s after the correct time of instant 0, expected %s", actual, expected)
@@ -135,9 +135,35 @@ func TestEarlierAgreementOutvotesLaterErrorsOfABareMajority(t *testing.T) {
 func TestInferredReadingsDoNotOutliveAPause(t *testing.T) {
 	c := newClock(0, 0, 0, noReading, noReading)
 	c.SelectTimestamp(0, getWallTime(0), getWallTime(0))
-	c.ObserveReading(clock.Instant(time.Hour), 1, getWallTime(time.Hour))
-	c.ObserveReading(clock.Instant(time.Hour), 2, getWallTime(-year))
-	expectTimestampError(t, c.SelectTimestamp(clock.Instant(time.Hour), getWallTime(time.Hour), getWallTime(0)), time.Hour)
+	for _, elapsed := range []time.Duration{time.Hour, time.Hour + maxStep} {
+		c.ObserveReading(clock.Instant(elapsed), 1, getWallTime(elapsed))
+		c.ObserveReading(clock.Instant(elapsed), 2, getWallTime(-year))
+	}
+	expectTimestampError(t, c.SelectTimestamp(clock.Instant(time.Hour+maxStep), getWallTime(time.Hour+maxStep), getWallTime(0)), time.Hour+maxStep)
+}
+
+// Each voter may be stopped, and each reading may have waited in a socket since the start of the last pause.
+func TestPausesDoNotLowerTheTimestampsOfCorrectClocks(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c, elapsed := newClock(0, 0, 0, 0, 0), time.Duration(0)
+		for range 20 {
+			step := rapid.SampledFrom([]time.Duration{ReadingInterval, 1500 * time.Millisecond, 2500 * time.Millisecond, time.Hour}).Draw(t, "step")
+			elapsed += step
+			now, currentCount := clock.Instant(elapsed), 1
+			for _, voter := range rapid.SliceOfDistinct(rapid.IntRange(1, 4), rapid.ID).Draw(t, "senders") {
+				age := rapid.SampledFrom([]time.Duration{0, step}).Draw(t, "age")
+				if c.ObserveReading(now, voter, getWallTime(elapsed-age)); age == 0 {
+					currentCount++
+				}
+			}
+			if timestamp := c.SelectTimestamp(now, getWallTime(elapsed), getWallTime(0)); timestamp != 0 || currentCount >= 3 {
+				expectTimestampError(t, timestamp, elapsed)
+			}
+			if skew := c.MeasureSkew(now, getWallTime(elapsed), getWallTime(0)); !slices.Equal(skew.Voters, make([]time.Duration, 5)) {
+				t.Fatalf("the skew is %+v, expected none", skew)
+			}
+		}
+	})
 }
 
 func TestLatestTimeCoversTheOtherReadingOfAmbiguousClocks(t *testing.T) {
@@ -162,7 +188,13 @@ func TestLatestTimeCoversTheOtherReadingOfAmbiguousClocks(t *testing.T) {
 }
 
 func TestJumpOfBothOwnClocksDoesNotAdvanceTheLog(t *testing.T) {
-	expectTimestampError(t, newClock(0, 0, 0).SelectTimestamp(clock.Instant(year), getWallTime(year), 0), maxStep)
+	c := newClock(0, 0, 0)
+	for elapsed := time.Duration(0); elapsed <= maxStep; elapsed += ReadingInterval {
+		c.ObserveReading(clock.Instant(year+elapsed), 1, getWallTime(elapsed))
+		if timestamp := c.SelectTimestamp(clock.Instant(year+elapsed), getWallTime(year+elapsed), 0); timestamp != 0 || elapsed == maxStep {
+			expectTimestampError(t, timestamp, elapsed)
+		}
+	}
 }
 
 func TestMeasureSkew(t *testing.T) {

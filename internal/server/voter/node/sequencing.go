@@ -28,7 +28,8 @@ type SequencingDriver interface {
 	StartDelivery(replies sequencer.Replies)
 	// BuildControlBatch calls current.NextControlBatch with the queued control records.
 	BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.UnencodedBatch
-	// SelectTimestamp returns the timestamp of a batch that follows one with logTime.
+	// SelectTimestamp returns the timestamp of a batch that follows one with logTime. If it returns 0,
+	// no batch is built, and the driver must call ProposeBatch again soon.
 	SelectTimestamp(now clock.Instant, logTime event.Timestamp) event.Timestamp
 }
 
@@ -66,12 +67,12 @@ func (i *Inputs) Reset() {
 
 // Sequencing runs one sequencer for each term in which the voter serves as the leader.
 type Sequencing struct {
-	// GetIndexedSequenceEnd, FindKafkaEpoch, GetConditionView, StartVersionLookup and RecordCommitted are passed to each sequencer.
-	GetIndexedSequenceEnd func(producerKey uint64) int64
-	FindKafkaEpoch        func(producerName string) (epoch int16, appliedIndex event.Index)
-	GetConditionView      func() *logstate.ConditionView
-	StartVersionLookup    func(*logstate.VersionLookup)
-	RecordCommitted       func(iter.Seq2[string, dedup.Original])
+	// GetIndexedSequenceEnd, FindKafkaSequenceStart, GetConditionView, StartVersionLookup and RecordCommitted are passed to each sequencer.
+	GetIndexedSequenceEnd  func(producerKey uint64) int64
+	FindKafkaSequenceStart func(producerName string) (start int64, appliedIndex event.Index)
+	GetConditionView       func() *logstate.ConditionView
+	StartVersionLookup     func(*logstate.VersionLookup)
+	RecordCommitted        func(iter.Seq2[string, dedup.Original])
 
 	driver SequencingDriver
 	limits sequencer.Limits
@@ -130,7 +131,7 @@ func (s *Sequencing) applyControl(now clock.Instant, control Control) {
 		s.endTerm(now)
 		s.current, s.logTime = sequencer.New(s.limits, control.LogPosition), control.LogPosition.Timestamp
 		s.current.GetIndexedSequenceEnd, s.current.RecordCommitted = s.GetIndexedSequenceEnd, s.RecordCommitted
-		s.current.FindKafkaEpoch, s.current.GetConditionView, s.current.StartVersionLookup = s.FindKafkaEpoch, s.GetConditionView, s.StartVersionLookup
+		s.current.FindKafkaSequenceStart, s.current.GetConditionView, s.current.StartVersionLookup = s.FindKafkaSequenceStart, s.GetConditionView, s.StartVersionLookup
 		s.driver.StartTerm(control.LogPosition)
 	case ControlCommit:
 		if s.current != nil {
@@ -164,6 +165,10 @@ func (s *Sequencing) ProposeBatch(now clock.Instant, indexedOffset event.Offset)
 	}
 	s.current.SetIndexedOffset(indexedOffset)
 	timestamp := s.driver.SelectTimestamp(now, s.logTime)
+	if timestamp == 0 {
+		s.startDelivery()
+		return false
+	}
 	draft := s.driver.BuildControlBatch(s.current, timestamp)
 	if draft == nil {
 		draft = s.current.NextBatch(now, timestamp)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/server/voter/logclock"
 	"github.com/quorlog/quorlog/internal/server/voter/node"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
@@ -35,18 +36,22 @@ type driver struct {
 	expiryTimer *time.Timer
 	// timerExpiry is the instant for which expiryTimer was last set.
 	timerExpiry clock.Instant
+	// clockTimer repeats a step that had no timestamp.
+	clockTimer *time.Timer
 }
 
 func (d *driver) run() {
 	d.sequencing = node.NewSequencing(d, d.config.getLimits())
 	d.sequencing.GetIndexedSequenceEnd, d.sequencing.RecordCommitted = d.index.GetKafkaSequenceEnd, d.recordCommitted
-	d.sequencing.FindKafkaEpoch = d.config.FindKafkaEpoch
+	d.sequencing.FindKafkaSequenceStart = d.config.FindKafkaSequenceStart
 	if d.config.State != nil {
 		d.sequencing.GetConditionView, d.sequencing.StartVersionLookup = d.config.State.GetConditionView, d.config.State.StartVersionLookup
 	}
 	d.deliveries.SetLimit(maxDeliveryCount)
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
 	defer d.expiryTimer.Stop()
+	d.clockTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
+	defer d.clockTimer.Stop()
 	defer d.confirmations.Wait()
 	for !d.isStopped {
 		var hasBacklog bool
@@ -100,7 +105,11 @@ func (d *driver) FinishTerm() (rejectedCount int) {
 }
 
 func (d *driver) SelectTimestamp(now clock.Instant, logTime event.Timestamp) event.Timestamp {
-	return d.config.SelectTimestamp(now, logTime)
+	timestamp := d.config.SelectTimestamp(now, logTime)
+	if timestamp == 0 {
+		d.clockTimer.Reset(logclock.RetryDelay)
+	}
+	return timestamp
 }
 
 // StartDelivery calls the receivers on another goroutine, because they encode replies and may

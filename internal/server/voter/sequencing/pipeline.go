@@ -72,8 +72,8 @@ type Config struct {
 	GetFeatureLevel func() wire.FeatureLevel
 	// FindPartitionCount is as in event.UnencodedBatch. It applies from feature level 4.
 	FindPartitionCount func(topic string) int
-	// FindKafkaEpoch is as in sequencer.Sequencer.
-	FindKafkaEpoch func(producerName string) (epoch int16, appliedIndex event.Index)
+	// FindKafkaSequenceStart is as in sequencer.Sequencer.
+	FindKafkaSequenceStart func(producerName string) (start int64, appliedIndex event.Index)
 	// State decides the conditions of appends. If it is nil, none is checked.
 	State State
 	// GetAppendRefusal, unless nil, may return an error with which a leader refuses every append. It must not block.
@@ -83,7 +83,7 @@ type Config struct {
 	Propose func(event.Batch) bool
 	// ConfirmCommit is as in service.CommitConfirmer. It fails with problem.NotLeader or problem.NoQuorum unless the voter leads.
 	ConfirmCommit func(context.Context) (event.LogPosition, error)
-	// SelectTimestamp returns the timestamp of a batch that follows one with logTime. It must not block.
+	// SelectTimestamp returns the timestamp of a batch that follows one with logTime, or 0 while the time is unknown. It must not block.
 	SelectTimestamp func(now clock.Instant, logTime event.Timestamp) event.Timestamp
 	// EstimateLatestTime, unless nil, returns event.UnencodedBatch.LatestTime for the last result of SelectTimestamp.
 	// It applies from feature level 4, and must not block.

@@ -25,11 +25,11 @@ const (
 	// maxQueuedLookups exceeds what one sequencer and FindRequest submit, so the queue fills
 	// only when reads hang through several terms.
 	maxQueuedLookups = 4096
-	// A block waits for framedLookupTimeout, which exceeds a read of a fast disk, if at most one of maxFramedLookupDivisor of its
+	// A block waits for framedLookupTimeout, which exceeds a read of a fast disk on a busy leader, if at most one of maxFramedLookupDivisor of its
 	// appends needs a lookup. With more, the disk limits the rate before compression does. A stalled disk delays framedLookupSlotCount blocks.
-	framedLookupTimeout    = time.Millisecond
+	framedLookupTimeout    = 5 * time.Millisecond
 	maxFramedLookupDivisor = 16
-	framedLookupSlotCount  = 8
+	framedLookupSlotCount  = 24
 	// searchBytes is the page of the index that one search reads.
 	searchBytes = 4 << 10
 	// A chain resends a backlog once minResendCount of its lookups in a row have found old appends.

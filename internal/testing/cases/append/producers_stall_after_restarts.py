@@ -1,6 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: four Go Producers of one Client upload 50-byte events with --client-window 64KiB. The gateway in use is restarted every 2 s, and twice the leader too.
-Expected: no Producer waits 2 s for its next receipt. With CONTROL=1 no gateway is restarted."""
+In the variant pause there is one Producer, and the gateway in use is instead paused for 0.7 s, so the client moves.
+Expected: no Producer waits 2 s for its next receipt. With CONTROL=1 no gateway is restarted or paused."""
 import json
 import os
 import signal
@@ -8,8 +9,10 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, expect, run_case, start_members, start_process, stop_members
+from harness import IS_CONTROL, QUORLOG, VARIANT, expect, run_case, signal_members, start_members, start_process, stop_members
 from lib_kafka import create_cluster
+
+VARIANTS = ("restart", "pause")
 
 
 def list_results(gateway):
@@ -26,13 +29,18 @@ def check_producer_makes_progress():
     for member in cluster.members:
         member.flags = ["--client-window", "64KiB"]
     cluster.start_until_ready()
-    process = start_process("backlog.log", "bin/backlog", "-servers", ",".join(gateway.address for gateway in cluster.gateways), "-event-bytes", 50, "-verify", "-producers", 4,
+    process = start_process("backlog.log", "bin/backlog", "-servers", ",".join(gateway.address for gateway in cluster.gateways), "-event-bytes", 50, "-verify", "-producers", 1 if VARIANT == "pause" else 4,
                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    for index in range(7):
+    for index in range(12 if VARIANT == "pause" else 7):
         time.sleep(1)
         previous = [list_results(gateway) for gateway in cluster.gateways]
         time.sleep(0.3)
         active = [gateway for gateway, results in zip(cluster.gateways, previous) if list_results(gateway) != results and not IS_CONTROL][:1]
+        if VARIANT == "pause":
+            signal_members(active, signal.SIGSTOP)
+            time.sleep(0.7)
+            signal_members(active, signal.SIGCONT)
+            continue
         stop_members(active, signal.SIGKILL if index % 2 else signal.SIGTERM)
         if index % 3 == 2:
             leader = cluster.find_leader()

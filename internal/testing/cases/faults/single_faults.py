@@ -2,7 +2,7 @@
 """Steps: under load, one fault at a time lasts until every member that still reaches a majority, directly or through a voter, has served
 each kind of request, or for 14 s. The fault is then healed, and the cluster must recover before the next.
 Expected: those members serve all requests during the fault, and the record breaks no promise.
-Settings: those of random_faults.py, SCENARIOS, a list of names, and SHARD, as INDEX/COUNT."""
+Settings: those of random_faults.py, and SCENARIOS, a list of names. Each variant applies every fourth of them."""
 import contextlib
 import http.client
 import json
@@ -18,6 +18,7 @@ import harness
 from harness import run_case, start_process
 from random_faults import Run, rng
 
+VARIANTS = ("0", "1", "2", "3")
 # Without this limit, glibc opens a file in /sys to count the CPUs when a new thread needs its ninth arena. A hung disk does not
 # delay that call, but the injected delay of openat would, and the Go runtime then waits for that thread.
 os.environ["MALLOC_ARENA_MAX"] = "64"
@@ -156,8 +157,7 @@ class SingleFaults(Run):
         self.authorization = {"Authorization": "Bearer " + Path("credentials/admin/token").read_text().strip()} if self.admin_flags else {}
         self.unavailable = []
         time.sleep(5)
-        shard_index, shard_count = map(int, os.environ.get("SHARD", "0/1").split("/"))
-        for name in (os.environ.get("SCENARIOS", "").split() or list(self.list_scenarios(self.voters[0])))[shard_index::shard_count]:
+        for name in (os.environ.get("SCENARIOS", "").split() or list(self.list_scenarios(self.voters[0])))[int(harness.VARIANT)::len(VARIANTS)]:
             self.run_scenario(name)
         self.problems += [f"requests failed during {name}" for name in self.unavailable]
 

@@ -3,18 +3,22 @@
 Four disks are lost, and the cluster is restored from a voter that had stopped before both records. The second producer's retry is stored
 under its original request ID. The operator then imports the export, to recover the lost events.
 Expected: "an ID ~kafka/NAME is a duplicate if the cluster has it", so each record is in the log once.
+In the variant copy the log is instead copied to another cluster, before and after the restore, and that cluster must have each record once.
 CONTROL=1 leaves out the first producer."""
 import shutil
 import signal
 import subprocess
 from pathlib import Path
 
-from harness import IS_CONTROL, expect, require, require_restore, run_case, run_required, start_process, stop_members, wait_until
-from lib_kafka import KafkaProxy, create_cluster, run_cli
+from harness import IS_CONTROL, VARIANT, Cluster, expect, require, require_restore, run_case, run_required, start_process, stop_members, wait_until
+from lib_kafka import KafkaProxy, copy_events, create_cluster, run_cli
+
+VARIANTS = ("import", "copy")
 
 
 def check_import_skips_stored_record():
     cluster = create_cluster(gateway_count=1)
+    destination = Cluster("standby").start_until_ready() if VARIANT == "copy" else cluster
     proxy = KafkaProxy(cluster.gateways[0])
     cluster.start_until_ready()
     run_cli(cluster, "append", "before")
@@ -30,7 +34,10 @@ def check_import_skips_stored_record():
     producer.stdin.write("second\n")
     producer.stdin.close()
     wait_until(lambda: "second" in run_cli(cluster, "read"), "the second record to be stored")
-    Path("export.jsonl").write_text(run_cli(cluster, "read", "--format", "jsonl"))
+    if VARIANT == "copy":
+        copy_events(cluster, destination)
+    else:
+        Path("export.jsonl").write_text(run_cli(cluster, "read", "--format", "jsonl"))
 
     stop_members([member for member in cluster.members if member is not survivor])
     require_restore("--source", survivor.data_directory, "--data-dir", "restored")
@@ -43,9 +50,12 @@ def check_import_skips_stored_record():
     require(producer.wait(60) == 0, f"kcat failed: {Path('kcat.log').read_text()[-300:]}")
     require(run_cli(cluster, "read").split() == ["before", "second"], "the retry was not stored once")
 
-    summary = run_cli(cluster, "append", "--input-format", "jsonl", "--file", "export.jsonl")
-    stored = run_cli(cluster, "read").split()
-    expect(stored.count("second") == 1, f"the log holds {stored} after the import, which printed: {summary}")
+    if VARIANT == "copy":
+        copy_events(cluster, destination)
+    else:
+        print(run_cli(cluster, "append", "--input-format", "jsonl", "--file", "export.jsonl"))
+    stored = run_cli(destination, "read").split()
+    expect(stored.count("second") == 1, f"the log holds {stored} after the {VARIANT}")
     return f"the log holds {stored}"
 
 

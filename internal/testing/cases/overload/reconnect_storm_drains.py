@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """Steps: 8,000 default Go clients with TLS append through 16 gateways that share one CPU. All gateways are killed and restarted.
 Expected: the earlier rate returns before the gateways have had their CPU for 60 s, and within 240 s. The environment can change each setting."""
-from harness import IS_CONTROL, Cluster, expect, list_states, run_case, start_members, stop_members, wait_until
-from lib_stress import ADMIN_DIRECTORY, Load, get_setting, print_progress, read_cpu_seconds, secure_cluster, split_cpus
+from harness import IS_CONTROL, expect, list_states, run_case, start_members, stop_members, wait_until
+from lib_stress import ADMIN_DIRECTORY, Load, get_setting, print_progress, read_cpu_seconds, start_crowded_gateways
 
 CLIENT_COUNT, PROCESS_COUNT = get_setting("CLIENT_COUNT", 8000), 8
 INTERVAL_SECONDS, RAMP_SECONDS = get_setting("INTERVAL_SECONDS", 5), get_setting("RAMP_SECONDS", 15)
@@ -10,13 +10,7 @@ RECOVERY_SECONDS = get_setting("RECOVERY_SECONDS", 60)
 
 
 def check_clients_recover():
-    gateway_cpus, voter_cpus, client_cpus = split_cpus(1, get_setting("VOTER_CPU_COUNT", 2))
-    cluster = Cluster(voter_flags=["--cpus", voter_cpus, "--memory-limit", "1GiB"])
-    gateways = [cluster.add_member("gateway", f"gateway-{index}") for index in range(get_setting("GATEWAY_COUNT", 16))]
-    for gateway in gateways:
-        gateway.flags += ["--cpus", gateway_cpus]
-    secure_cluster(cluster)
-    cluster.start_until_ready()
+    cluster, gateways, client_cpus = start_crowded_gateways(16, 1)
     load = Load(gateways, PROCESS_COUNT, client_cpus, "-credentials", ADMIN_DIRECTORY, "-clients", CLIENT_COUNT // PROCESS_COUNT,
                 "-interval", f"{INTERVAL_SECONDS}s", "-ramp", f"{RAMP_SECONDS}s")
     for _ in range(RAMP_SECONDS // 5 + 1):

@@ -7,10 +7,9 @@ Control: the same bit flips, but the padding is spaces."""
 import concurrent.futures
 import time
 
-from harness import IS_CONTROL, Cluster, are_ready, require, run_case, start_members, stop_members, wait_until
-from lib_known import cut_power, flip_payload_bit, get_requested_attestation, run_recover, start_with_delay
-
-PAYLOAD = b"payment-of-4711-euros"
+from harness import IS_CONTROL, require, run_case, stop_members, wait_until
+from lib_damaged_payment import PAYLOAD, attest_without_intact_copies, start_uncompressed_cluster
+from lib_known import cut_power, flip_payload_bit, start_with_delay
 
 
 def has_payload(segment, payload):
@@ -19,9 +18,7 @@ def has_payload(segment, payload):
 
 
 def check_payment_survives():
-    cluster = Cluster(voter_flags=["--compression", "none"]).start_until_ready()
-    leader = cluster.find_leader()
-    second, damaged, *lagging = [voter for voter in cluster.voters if voter is not leader]
+    cluster, (leader, second, damaged, *lagging) = start_uncompressed_cluster()
     acknowledged = leader.append_events("before", 5)
     time.sleep(1)
     segment = max((damaged.data_directory / "log").glob("*.seg"))
@@ -50,14 +47,7 @@ def check_payment_survives():
         cut_power(cluster.voters)
     acknowledged |= receipt
     flip_payload_bit(damaged, PAYLOAD)
-    running = [damaged, *lagging]
-    start_members(running)
-    wait_until(lambda: all(map(get_requested_attestation, lagging)), "the voters to ask for an attestation")
-    time.sleep(2)
-    run_recover(running, "--attest-not-restored")
-    damaged.try_append(10, "after-attestation")
-    start_members([leader, second])
-    wait_until(lambda: are_ready(cluster.voters), "all voters to be ready")
+    attest_without_intact_copies(damaged, lagging, [leader, second])
     leader.expect_events(acknowledged, "after a true attestation")
     return "the payment kept its offset"
 

@@ -3,35 +3,33 @@
 the two other hosts with the payment are slow to return. `quorlog recover` offers --attest-not-restored.
 No disk came from an image, so the operator attests. The two missing voters then return with intact disks.
 Expected: with one damaged disk, the payment stays at its offset. The cluster may wait for the missing voters.
-Control: no bit flips."""
+Variants: in clean_shutdown the hosts get SIGTERM first, so no write can be torn. In zero_padding the payment ends in 1,024 zeros, and the power fails at once.
+Control: no bit flips; in zero_padding it flips, but the padding is spaces."""
+import signal
 import time
 
-from harness import IS_CONTROL, Cluster, are_ready, run_case, start_members, stop_members, wait_until
-from lib_known import cut_power, flip_payload_bit, get_requested_attestation, run_recover
+from harness import IS_CONTROL, VARIANT, run_case, stop_members
+from lib_damaged_payment import PAYLOAD, attest_without_intact_copies, start_uncompressed_cluster
+from lib_known import cut_power, flip_payload_bit
 
-PAYLOAD = b"payment-of-4711-euros"
+VARIANTS = ("power_cut", "clean_shutdown", "zero_padding")
 
 
 def check_payment_survives():
-    cluster = Cluster(voter_flags=["--compression", "none"]).start_until_ready()
-    leader = cluster.find_leader()
-    second, damaged, *lagging = [voter for voter in cluster.voters if voter is not leader]
+    cluster, (leader, second, damaged, *lagging) = start_uncompressed_cluster()
     acknowledged = leader.append_events("before", 5)
     time.sleep(1)
     stop_members(lagging)
-    acknowledged |= leader.append_events("payment", 1, PAYLOAD)
-    time.sleep(5)
+    padding = (b" " if IS_CONTROL else b"\0") * 1024 if VARIANT == "zero_padding" else b""
+    acknowledged |= leader.append_events("payment", 1, PAYLOAD + padding)
+    if not padding:
+        time.sleep(5)
+    if VARIANT == "clean_shutdown":
+        stop_members([damaged, second, leader], signal.SIGTERM)
     cut_power(cluster.voters)
-    if not IS_CONTROL:
+    if padding or not IS_CONTROL:
         flip_payload_bit(damaged, PAYLOAD)
-    running = [damaged, *lagging]
-    start_members(running)
-    wait_until(lambda: all(map(get_requested_attestation, lagging)), "the voters to ask for an attestation")
-    time.sleep(2)
-    run_recover(running, "--attest-not-restored")
-    damaged.try_append(10, "after-attestation")
-    start_members([leader, second])
-    wait_until(lambda: are_ready(cluster.voters), "all voters to be ready")
+    attest_without_intact_copies(damaged, lagging, [leader, second])
     leader.expect_events(acknowledged, "after a true attestation")
     return "the payment kept its offset"
 

@@ -1,18 +1,18 @@
 #!/usr/bin/env -S python3 -B
 """Steps: one voter is stopped until the others have removed its last batch from their local windows. All hosts then lose power, and the archive
 stays unreachable. Two current voters and the lagging one start on their intact disks, and the operator gives a true --attest-not-restored.
-VARIANT=empty instead starts all five without an attestation, one current voter on an empty disk.
+The variant empty instead starts all five without an attestation, one current voter on an empty disk.
 Expected (docs/guarantees.md): the cluster resumes. CONTROL=1 leaves the archive intact."""
 import os
 import shutil
 import signal
 import time
 
-from harness import (IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, list_states, list_warnings, poll_until, run_case, run_command, start_members,
+from harness import (IS_CONTROL, QUORLOG, VARIANT, Cluster, create_archive_flags, expect, list_states, list_warnings, poll_until, run_case, run_command, start_members,
                      stop_members, wait_until)
 from lib_design import append_random_events, get_local_start_offset
 
-VARIANT = os.environ.get("VARIANT", "")
+VARIANTS = ("attested", "empty")
 
 
 def check_cluster_resumes():

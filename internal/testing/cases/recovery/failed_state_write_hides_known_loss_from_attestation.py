@@ -8,10 +8,9 @@ Control: the write does not fail, and the voter is killed after 3 s instead. It 
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, are_ready, require, run_case, start_members, stop_members, wait_until
-from lib_known import cut_power, flip_payload_bit, get_requested_attestation, run_recover
-
-PAYLOAD = b"payment-of-4711-euros"
+from harness import IS_CONTROL, QUORLOG, require, run_case, stop_members
+from lib_damaged_payment import PAYLOAD, attest_without_intact_copies, start_uncompressed_cluster
+from lib_known import cut_power, flip_payload_bit
 
 
 def start_with_failing_state_write(voter):
@@ -25,9 +24,7 @@ def start_with_failing_state_write(voter):
 
 
 def check_payment_survives():
-    cluster = Cluster(voter_flags=["--compression", "none"]).start_until_ready()
-    leader = cluster.find_leader()
-    second, damaged, *lagging = [voter for voter in cluster.voters if voter is not leader]
+    _, (leader, second, damaged, *lagging) = start_uncompressed_cluster()
     acknowledged = leader.append_events("before", 5)
     time.sleep(1)
     cut_power(lagging)
@@ -42,14 +39,7 @@ def check_payment_survives():
         stop_members([damaged])
     else:
         start_with_failing_state_write(damaged)
-    running = [damaged, *lagging]
-    start_members(running)
-    wait_until(lambda: all(map(get_requested_attestation, lagging)), "the voters to ask for an attestation")
-    time.sleep(2)
-    run_recover(running, "--attest-not-restored")
-    damaged.try_append(10, "after-attestation")
-    start_members([leader, second])
-    wait_until(lambda: are_ready(cluster.voters), "all voters to be ready")
+    attest_without_intact_copies(damaged, lagging, [leader, second])
     leader.expect_events(acknowledged, "after the attestation")
     return "the payment kept its offset"
 

@@ -3,18 +3,20 @@
 and the other four hosts reboot. All five voters start on their intact disks. LOST_OBJECTS=1 instead deletes only the objects that the
 stopped voter's log ends in.
 Expected (docs/guarantees.md): the cluster resumes once all five run, and appends continue while the archive is down.
-CONTROL=1 leaves the archive intact."""
+The variants stop one or two voters. CONTROL=1 leaves the archive intact."""
 import os
 import signal
 import time
 
-from harness import IS_CONTROL, Cluster, create_archive_flags, expect, list_states, list_warnings, run_case, start_members, stop_members, wait_until
+from harness import IS_CONTROL, VARIANT, Cluster, create_archive_flags, expect, list_states, list_warnings, run_case, start_members, stop_members, wait_until
 from lib_design import append_random_events, get_local_start_offset, list_objects
+
+VARIANTS = ("1", "2")
 
 
 def check_cluster_resumes():
     cluster = Cluster(voter_flags=[*create_archive_flags(), "--local-window", "1MiB"]).start_until_ready()
-    lagging_count = int(os.environ.get("LAGGING_COUNT", 1))
+    lagging_count = int(VARIANT)
     current, lagging = cluster.voters[:-lagging_count], cluster.voters[-lagging_count:]
     current[0].append_events("first", 10)
     cluster.wait_until_archived(10)

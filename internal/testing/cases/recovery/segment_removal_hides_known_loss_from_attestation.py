@@ -8,17 +8,16 @@ Control: the third voter starts once more before the same bit flips, which makes
 import os
 import time
 
-from harness import IS_CONTROL, Cluster, are_ready, create_archive_flags, expect, poll_until, run_case, start_members, stop_members, wait_until
+from harness import IS_CONTROL, create_archive_flags, expect, poll_until, run_case, stop_members, wait_until
+from lib_damaged_payment import PAYLOAD, attest_without_intact_copies, start_uncompressed_cluster
 from lib_design import append_random_events, get_local_start_offset
-from lib_known import cut_power, flip_payload_bit, get_requested_attestation, run_recover
+from lib_known import cut_power, flip_payload_bit
 
-PAYLOAD, EVENT_BYTES = b"payment-of-4711-euros", 200 << 10
+EVENT_BYTES = 200 << 10
 
 
 def check_payment_survives():
-    cluster = Cluster(voter_flags=[*create_archive_flags("1m"), "--local-window", "1MiB", "--compression", "none"]).start_until_ready()
-    leader = cluster.find_leader()
-    second, damaged, *lagging = [voter for voter in cluster.voters if voter is not leader]
+    cluster, (leader, second, damaged, *lagging) = start_uncompressed_cluster(*create_archive_flags("1m"), "--local-window", "1MiB")
     append_random_events(leader, "before", 10, EVENT_BYTES)  # With a window of 1MiB, each event has its own segment, and each pair its own object.
     cluster.wait_until_archived(10)
     wait_until(lambda: get_local_start_offset(damaged) == 5, f"{damaged.name} to keep only five segments")
@@ -34,18 +33,10 @@ def check_payment_survives():
         wait_until(damaged.get_status, f"{damaged.name} to start")
         stop_members([damaged])
     flip_payload_bit(damaged, PAYLOAD)
-    running = [damaged, *lagging]
-    start_members(running)
-    wait_until(lambda: all(map(get_requested_attestation, lagging)), "the voters to ask for an attestation")
-    time.sleep(2)
-    warnings = damaged.get_status().get("warnings")
-    run_recover(running, "--attest-not-restored")
-    damaged.try_append(10, "after-attestation")
-    start_members([leader, second])
-    wait_until(lambda: are_ready(cluster.voters), "all voters to be ready")
+    attest_without_intact_copies(damaged, lagging, [leader, second])
     request_ids = [event["request_id"] for event in poll_until(lambda: leader.read_events(f"from={offset}&limit=1"), 10) or []]
-    expect(request_ids == ["payment-0"], f"offset {offset} holds {request_ids}, expected payment-0; before the attestation {damaged.name} warned: {warnings}")
-    return f"the payment kept its offset; {damaged.name} warned: {warnings}"
+    expect(request_ids == ["payment-0"], f"offset {offset} holds {request_ids}, expected payment-0")
+    return "the payment kept its offset"
 
 
 run_case(check_payment_survives)

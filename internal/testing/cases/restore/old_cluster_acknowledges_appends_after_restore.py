@@ -6,6 +6,7 @@ also after a restart without the archive, until `cluster resume`. With CONTROL=1
 import json
 import os
 import signal
+import time
 
 from harness import (IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, list_warnings, poll_until, require, require_restore, run_case,
                      run_command, run_required, run_restore, start_members, stop_members, wait_until)
@@ -55,6 +56,8 @@ def check_failover():
     expect_refusal(old_cluster, new_cluster.id)
     expect(new_leader.try_append(10), "the restored cluster acknowledges no append since the old voters have returned")
     stop_members(new_cluster.voters, signal.SIGTERM)
+    # docs/failover.md gives the old cluster two seconds to save the record.
+    time.sleep(2)
     stop_members(old_cluster.voters, signal.SIGTERM)
     os.rename("archive", "unmounted")
     expect_refusal(old_cluster, new_cluster.id)

@@ -1,9 +1,11 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: cluster A is restored as cluster B, which uploads four objects. An older object of B cannot be opened (EACCES). The operator restores A.
+"""Steps: cluster A is restored as cluster B, which uploads four objects. An older object of B, or its newest, cannot be opened (EACCES). The operator restores A.
 Expected: the restore of A, whose objects are all readable, succeeds, and names that object. CONTROL=1 leaves the object readable."""
 from pathlib import Path
 
-from harness import IS_CONTROL, Cluster, create_archive_flags, expect, require, run_case, run_restore, stop_members
+from harness import IS_CONTROL, VARIANT, Cluster, create_archive_flags, expect, require, run_case, run_restore, stop_members
+
+VARIANTS = ("older", "newest")
 
 
 def check_restore_succeeds():
@@ -21,7 +23,7 @@ def check_restore_succeeds():
     second_id = voter.get_status()["cluster_id"]
     stop_members(cluster.voters)
     if not IS_CONTROL:
-        sorted(Path("archive", second_id, "objects").glob("*/*"))[1].chmod(0)
+        sorted(Path("archive", second_id, "objects").glob("*/*"))[1 if VARIANT == "older" else -1].chmod(0)
     result = run_restore("--archive", "archive", "--cluster-id", first_id, "--end-offset", "5", "--data-dir", "restored",
                          prefix=["setpriv", "--bounding-set=-dac_override,-dac_read_search"])
     expect(result.returncode == 0, f"restore exits {result.returncode}: {result.stderr}")

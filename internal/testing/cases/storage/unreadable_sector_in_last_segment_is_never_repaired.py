@@ -3,15 +3,16 @@
 device, so a read of that block fails with EIO, as for a bad sector on any file system. The other four voters are healthy. The voter is started,
 and started again whenever it exits.
 Expected: it repairs the log from the other members, and is ready within 30 s.
-CONTROL=1 mounts with nodatasum, so that the read returns the changed bit instead of EIO. With LAST_BATCH=1 the event is the newest. It needs root and mkfs.btrfs."""
+CONTROL=1 mounts with nodatasum, so that the read returns the changed bit instead of EIO. In the variant last_batch the event is the newest. It needs root and mkfs.btrfs."""
 import mmap
 import os
 import shutil
 import signal
 import time
 
-from harness import IS_CONTROL, Cluster, expect, poll_until, require, run_case, run_required, stop_members
+from harness import IS_CONTROL, VARIANT, Cluster, expect, poll_until, require, run_case, run_required, stop_members
 
+VARIANTS = ("old_batch", "last_batch")
 IMAGE_PATH, MOUNT_PATH = "disk.img", "disk"
 
 
@@ -39,7 +40,7 @@ def check_voter_repairs_its_log():
     damaged.data_directory = damaged.data_directory.parent.parent / MOUNT_PATH / "data"
     cluster.start_until_ready()
     acknowledged = cluster.voters[0].append_events("old", 1, payload)
-    if not os.environ.get("LAST_BATCH"):
+    if VARIANT == "old_batch":
         acknowledged |= cluster.voters[0].append_events("new", 50)
     time.sleep(1)
     stop_members([damaged], signal.SIGTERM)

@@ -117,7 +117,7 @@ func TestStatefulSetKeepsItsLogWhilePodsAreReplaced(t *testing.T) {
 	cluster.runRollingUpdate(events)
 	waitUntil(t, func() error {
 		members, err := events.ListMembers(t.Context(), "")
-		isImpaired := func(listed service.Member) bool { return listed.State != service.Alive || len(listed.Impairments) > 0 }
+		isImpaired := func(listed client.Member) bool { return listed.State != service.Alive || len(listed.Impairments) > 0 }
 		if err == nil && (len(members) != len(cluster.listPods()) || slices.ContainsFunc(members, isImpaired)) {
 			err = fmt.Errorf("gossip has not reached every new address: %+v", members)
 		}

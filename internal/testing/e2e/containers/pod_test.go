@@ -69,10 +69,10 @@ func runProgram(t *testing.T, directory string, arguments ...string) string {
 
 // newPodCluster builds the image's binary and the credentials, and starts no pod.
 func newPodCluster(t *testing.T) *podCluster {
-	source, directory := filepath.Dir(runProgram(t, "", "go", "env", "GOMOD")), t.TempDir()
+	source, directory := filepath.Dir(runProgram(t, "", "go", "env", "GOWORK")), t.TempDir()
 	binary, pods := filepath.Join(directory, "quorlog"), readPods(t, filepath.Join(source, "deploy", "kubernetes.yaml"))
 	c := &podCluster{t: t, voters: pods["voter"], gateways: pods["gateway"], credentialsDirectory: filepath.Join(directory, "quorlog-credentials")}
-	runProgram(t, source, "env", "CGO_ENABLED=0", "go", "build", "-trimpath", "-o", binary, "./cmd/quorlog")
+	runProgram(t, source, "env", "GOWORK=off", "CGO_ENABLED=0", "go", "build", "-trimpath", "-o", binary, "./cmd/quorlog")
 	initCommand := []string{binary, "init"}
 	for role, members := range pods {
 		for _, p := range members {

@@ -58,14 +58,18 @@ public class Clients {
         }
     }
 
-    // A value is NAME/KEY/SEQUENCE.
+    // A value is NAME/KEY/SEQUENCE. With test.request.ids=true it is also the request ID.
     static void produceRecords(String name, Properties settings, String topic) throws InterruptedException {
         int sequence = 0;
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             for (; !Files.exists(Path.of("stop")); sequence++) {
                 waitForInput(settings);
                 String key = name + "/" + sequence % KEY_COUNT, value = key + "/" + sequence;
-                producer.send(new ProducerRecord<>(topic, key, value), (result, error) -> System.out.println(
+                var record = new ProducerRecord<>(topic, key, value);
+                if (settings.containsKey("test.request.ids")) {
+                    record.headers().add("quorlog-request-id", value.getBytes());
+                }
+                producer.send(record, (result, error) -> System.out.println(
                     error == null ? "acknowledged " + name + " " + value + " " + result.offset() : "failed " + name + " " + error));
                 Thread.sleep(SEND_INTERVAL_MILLIS);
             }
