@@ -62,11 +62,6 @@ func (c *Client) SaveCursor(ctx context.Context, name string, nextOffset Offset)
 	return c.writeCursor(ctx, service.CursorWrite{Name: name, NextOffset: nextOffset})
 }
 
-// SetCursor is [Client.SaveCursor] for an operator's change, which the audit trail always records.
-func (c *Client) SetCursor(ctx context.Context, name string, nextOffset Offset) (Cursor, error) {
-	return c.writeCursor(ctx, service.CursorWrite{Name: name, NextOffset: nextOffset, IsAudited: true})
-}
-
 // AdvanceCursor is [Client.SaveCursor] on the condition that the cursor still has the version of
 // current. Otherwise it fails with [ErrVersionConflict].
 func (c *Client) AdvanceCursor(ctx context.Context, current Cursor, nextOffset Offset) (Cursor, error) {
@@ -120,9 +115,7 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 					return err
 				}
 			}
-			sent := write
-			sent.IsAudited = write.IsAudited && current.conn.Version() >= wire.Version4 // The cluster of an older member has no audit trail.
-			err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindWriteCursor, Cursor: &sent}, &written)
+			err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindWriteCursor, Cursor: &write}, &written)
 			if !errors.Is(err, problem.StaleTicket) {
 				// A conflict, like a stale ticket, is the result of all attempts with this ticket.
 				hasUnknownAttempt = !errors.Is(err, ErrVersionConflict) && (hasUnknownAttempt || !isRefusal(err))

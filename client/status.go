@@ -59,12 +59,6 @@ type Status struct {
 	IsReady bool `json:"ready"`
 	// IsDraining is true from a member's SIGTERM until it exits. It then serves, and is not ready.
 	IsDraining bool `json:"draining,omitempty"`
-	// IsSlow is true on a gateway that is not ready because it is much slower than its peers.
-	IsSlow bool `json:"slow,omitempty"`
-	// IsDamaged is true on a voter that knows of damage in its log.
-	IsDamaged bool `json:"damaged,omitempty"`
-	// IsReduced is true if the member cannot check the token for revocation, and has set only Name, Role, State, WaitingFor and Warnings.
-	IsReduced bool `json:"reduced,omitempty"`
 	// ClusterID is empty until the member knows it.
 	ClusterID string `json:"cluster_id"`
 	// AllowsUnpinnedReads is true if the member runs with --allow-unpinned-reads.

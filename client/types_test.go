@@ -18,10 +18,9 @@ var (
 )
 
 // describeFields returns the name, type name and tag of each field of value, except those in omittedNames.
-// An embedded struct is replaced by its fields.
 func describeFields(value any, omittedNames ...string) (descriptions []string) {
-	for _, field := range reflect.VisibleFields(reflect.TypeOf(value)) {
-		if !field.Anonymous && !slices.Contains(omittedNames, field.Name) {
+	for field := range reflect.TypeOf(value).Fields() {
+		if !slices.Contains(omittedNames, field.Name) {
 			descriptions = append(descriptions, field.Name+" "+field.Type.Kind().String()+" "+field.Type.Name()+" "+string(field.Tag))
 		}
 	}
@@ -37,11 +36,9 @@ func TestPublicTypesHaveAllFieldsExceptInternalOnes(t *testing.T) {
 		{Record{}, event.Record{}, nil},
 		{ReadRequest{}, service.ReadRequest{}, []string{"OmitsEvents"}},
 		{Cursor{}, service.Cursor{}, []string{"KafkaMetadata"}},
-		{CursorStatus{}, service.CursorStatus{}, []string{"KafkaMetadata"}},
-		{Topic{}, service.Topic{}, []string{"KafkaConfigs", "EarlierCounts", "Generation", "IsDeleted"}},
+		{CursorStatus{}, service.CursorStatus{}, nil},
+		{Topic{}, service.Topic{}, []string{"KafkaConfigs"}},
 		{Status{}, service.Status{}, []string{"Origin"}},
-		{AuditPage{}, service.AuditPage{}, nil},
-		{AuditEntry{}, service.AuditEntry{}, nil},
 	} {
 		if actual, expected := describeFields(test.public), describeFields(test.internal, test.internalNames...); !slices.Equal(actual, expected) {
 			t.Errorf("%T has the fields\n%q, expected those of %T:\n%q", test.public, actual, test.internal, expected)

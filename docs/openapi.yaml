@@ -177,25 +177,6 @@ paths:
           description: The topic already existed.
           content: {application/json: {schema: {$ref: "#/components/schemas/Topic"}}}
         default: {$ref: "#/components/responses/Problem"}
-    post:
-      operationId: addPartitions
-      summary: Raise a topic's partition count. Stored events keep their partitions.
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/PartitionAddition"}}}
-      responses:
-        "200":
-          description: The topic has that many partitions.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Topic"}}}
-        default: {$ref: "#/components/responses/Problem"}
-    delete:
-      operationId: deleteTopic
-      summary: Delete a topic and its Kafka groups' offsets. Its events stay in the log, and its name cannot be created again.
-      responses:
-        "200":
-          description: The topic is deleted.
-          content: {application/json: {schema: {$ref: "#/components/schemas/TopicDeletion"}}}
-        default: {$ref: "#/components/responses/Problem"}
 
   /v1/writers:
     get:
@@ -252,7 +233,6 @@ paths:
       parameters:
         - $ref: "#/components/parameters/if_version"
         - $ref: "#/components/parameters/cluster_id"
-        - {name: audit, in: query, description: Records the write in the audit trail, schema: {type: integer, enum: [1]}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/CursorWrite"}}}
@@ -323,21 +303,6 @@ paths:
         "200":
           description: The setting, with its value in canonical form
           content: {application/json: {schema: {$ref: "#/components/schemas/Setting"}}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/audit:
-    get:
-      operationId: readAuditPage
-      summary: List who changed what
-      description: Needs the audit scope, and a quorum.
-      parameters:
-        - {name: since, in: query, description: Omits earlier entries, schema: {type: string, format: date-time}}
-        - {name: after, in: query, description: Omits the entries through this sequence number, schema: {type: integer, format: int64, minimum: 0}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
-        - {name: order, in: query, description: Which of the selected entries come first, schema: {type: string, enum: [oldest, newest], default: oldest}}
-      responses:
-        "200":
-          description: One page of the audit trail
-          content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/trim:
     post:
@@ -649,7 +614,6 @@ components:
           enum: [invalid_request, unauthenticated, forbidden, not_found, trimmed, history_mismatch, predecessor_missing, version_conflict, fenced,
             too_large, request_id_conflict, overloaded, quota_exceeded, no_quorum, lagging, outcome_unknown, storage_full, superseded]
         detail: {type: string, description: The cause and the remedy}
-        permanent: {type: boolean, description: "True if a condition has failed for good, so that no attempt of the append is or will be stored"}
         outcome: {type: string, enum: [refused, unknown], description: With unknown the append may be stored. Retry it with the same request ID.}
         status: {type: integer}
         title: {type: string}
@@ -668,20 +632,6 @@ components:
         partition_count: {type: integer, format: int64}
         first_offset: {$ref: "#/components/schemas/Offset"}
         versioned: {type: boolean}
-        dense_offsets: {type: boolean}
-        partition_count_offset: {type: integer, format: int64, description: "The offset from which partition_count applies, if partitions were added"}
-    TopicDeletion:
-      type: object
-      required: [name, notice]
-      properties:
-        name: {$ref: "#/components/schemas/TopicName"}
-        notice: {type: string, description: It says that the events are not erased.}
-    PartitionAddition:
-      type: object
-      required: [partition_count]
-      additionalProperties: false
-      properties:
-        partition_count: {type: integer, minimum: 1, maximum: 256, description: The new total}
     Writer:
       type: object
       required: [name, epoch]
@@ -703,9 +653,8 @@ components:
       type: object
       additionalProperties: false
       properties:
-        partition_count: {type: integer, minimum: 1, maximum: 256, description: The default is 12. It can only rise.}
+        partition_count: {type: integer, minimum: 1, maximum: 256, description: The default is 12. It can never change.}
         versioned: {type: boolean, description: Each event needs a key and expected_version. It can never change.}
-        dense_offsets: {type: boolean, description: Kafka's clients see consecutive offsets in each partition. It can never change.}
     Cursor:
       type: object
       required: [name, next_offset, version]
@@ -775,9 +724,6 @@ components:
         zone: {type: string}
         cross_zone_sent_bytes: {type: integer, format: int64}
         draining: {type: boolean}
-        slow: {type: boolean}
-        damaged: {type: boolean}
-        reduced: {type: boolean}
         settings: {type: array, items: {$ref: "#/components/schemas/Setting"}}
         learners: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
         accepted_attestation: {type: string}
@@ -956,27 +902,6 @@ components:
         kafka_address: {type: string}
         accusations: {type: array, items: {$ref: "#/components/schemas/Accusation"}}
         impairments: {type: array, items: {$ref: "#/components/schemas/Impairment"}}
-    AuditEntry:
-      type: object
-      required: [sequence, time, action, target]
-      properties:
-        sequence: {type: integer, format: int64, description: Counts the entries from 1}
-        time: {type: string, format: date-time}
-        token_name: {type: string, description: "Absent without credentials, and for a change that no client ordered"}
-        token_id: {type: string}
-        admin: {type: boolean, description: Whether the token has the admin scope}
-        member: {type: string, description: The member that received the request}
-        action: {type: string, description: "Such as token.revoke or cursor.set"}
-        target: {type: string}
-        detail: {type: string, description: "For people, and may change between releases"}
-    AuditPage:
-      type: object
-      required: [entries, has_more, removed_count]
-      properties:
-        entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
-        has_more: {type: boolean}
-        removed_count: {type: integer, format: int64, description: The entries that have made room for newer ones}
-        removed_through: {type: string, format: date-time, description: The time of the newest removed entry}
     Setting:
       type: object
       required: [name, value, default, description]

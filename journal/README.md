@@ -131,7 +131,6 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [append-front-ends](decisions/append-front-ends.md): The cost of an append in the native and HTTP servers
 - [client-sender](decisions/client-sender.md): One sender in the Go client
 - [client-public-types](decisions/client-public-types.md): The Go client declares its own types, and converts them without a copy
-- [fields-instead-of-text](decisions/fields-instead-of-text.md): Programs decide from fields, and not from messages
 - [kafka-producer-state-machine](decisions/kafka-producer-state-machine.md): A Kafka producer's batches are decided in one state machine
 
 ## Security
@@ -140,6 +139,7 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [name-resolution](decisions/name-resolution.md): Host names that keep working without DNS
 - [tls-storm](decisions/tls-storm.md): The reconnect storm with TLS, and 600 saturated gateways
 - [gossip-authentication](decisions/gossip-authentication.md): Forged and replayed gossip
+- [withdrawn-features](decisions/withdrawn-features.md): Five features that are only in the history
 - [audit-trail](decisions/audit-trail.md): Who changed what, and why a flood is refused
 - [token-limits](decisions/token-limits.md): Limits on topics, request IDs and cursors; owners of cursors
 - [token-leases](decisions/token-leases.md): Revocation on members that are cut off, paused or restored

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -158,17 +157,14 @@ func (s *SuccessorTracker) OverrideSuccessor(ctx context.Context, successorID ev
 	s.FindSuccessors(ctx, s.voter.GetClusterID())
 	activeIDs, _ := s.updateRefusal()
 	_, overriddenIDs := s.listRecordedSuccessors()
-	var note *event.AuditNote
 	switch id := successorID.String(); {
-	case slices.Contains(activeIDs, id):
-		note = auth.NewAuditNote(ctx, event.AuditClusterResume, s.voter.GetClusterID().String(), "although superseded by %s", id)
-	case slices.Contains(overriddenIDs, id):
+	case slices.Contains(activeIDs, id) || slices.Contains(overriddenIDs, id):
 	case len(activeIDs) == 0:
 		return problem.Errorf(problem.InvalidRequest, "no cluster supersedes cluster %s; check --servers", s.voter.GetClusterID())
 	default:
 		return problem.Errorf(problem.InvalidRequest, "--superseded-by is %s, and this cluster is superseded by %s", id, strings.Join(activeIDs, " and "))
 	}
-	_, err := s.voter.WriteState(ctx, service.StateWrite{Key: s.getSuccessorKey(successorID.String()), Value: []byte(successorOverridden), Audit: note})
+	_, err := s.voter.WriteState(ctx, service.StateWrite{Key: s.getSuccessorKey(successorID.String()), Value: []byte(successorOverridden)})
 	s.updateRefusal()
 	return err
 }

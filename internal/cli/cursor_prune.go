@@ -114,7 +114,7 @@ func omitCaughtUpGroups(ctx context.Context, cluster *client.Client, cursors []c
 	}
 	isCaughtUp := map[string]bool{}
 	for _, keys := range searches {
-		filter, filterOffset, err := buildPartitionFilter(ctx, cluster, keys[0].topic, partitions[keys[0]])
+		filter, err := buildPartitionFilter(ctx, cluster, keys[0].topic, partitions[keys[0]])
 		if err != nil {
 			return nil, fmt.Errorf("get topic %q: %w", keys[0].topic, err)
 		}
@@ -122,7 +122,7 @@ func omitCaughtUpGroups(ctx context.Context, cluster *client.Client, cursors []c
 		slices.SortFunc(keys, func(a, b groupTopic) int { return cmp.Compare(highestOffsets[b], highestOffsets[a]) })
 		scanEnd := position
 		for _, key := range keys {
-			hasRecord, err := hasTopicRecord(ctx, cluster, filter, max(highestOffsets[key], filterOffset), scanEnd)
+			hasRecord, err := hasTopicRecord(ctx, cluster, filter, highestOffsets[key], scanEnd)
 			if err != nil {
 				return nil, fmt.Errorf("search topic %q for a record that group %q has not read: %w", key.topic, key.group, err)
 			} else if hasRecord {
@@ -137,18 +137,17 @@ func omitCaughtUpGroups(ctx context.Context, cluster *client.Client, cursors []c
 }
 
 // buildPartitionFilter selects the whole topic if none of indexes exists, or the client's token cannot see it.
-// The filter has the topic's present count, so it says nothing about the records before filterOffset.
-func buildPartitionFilter(ctx context.Context, cluster *client.Client, topicName string, indexes []event.Partition) (_ client.Filter, filterOffset client.Offset, _ error) {
+func buildPartitionFilter(ctx context.Context, cluster *client.Client, topicName string, indexes []event.Partition) (client.Filter, error) {
 	filter := client.Filter{Topic: topicName}
 	topic, err := cluster.GetTopic(ctx, topicName)
 	if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrForbidden) {
-		return filter, 0, err
+		return filter, err
 	}
 	indexes = slices.DeleteFunc(slices.Clone(indexes), func(index event.Partition) bool { return int(index) >= topic.PartitionCount })
 	if len(indexes) > 0 {
 		filter.Partitions = client.PartitionSet{Count: topic.PartitionCount, Indexes: indexes}
 	}
-	return filter, topic.PartitionCountOffset, nil
+	return filter, nil
 }
 
 // hasTopicRecord reports whether the client's token can read a record that matches filter in [from, end).

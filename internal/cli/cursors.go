@@ -63,7 +63,7 @@ func setCursor(command *cobra.Command, cluster *client.Client, arguments []strin
 	if err != nil {
 		return err
 	}
-	if _, err := cluster.SetCursor(command.Context(), name, nextOffset); err != nil {
+	if _, err := cluster.SaveCursor(command.Context(), name, nextOffset); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "cursor %q is at offset %d\n", name, nextOffset)

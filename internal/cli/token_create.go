@@ -65,7 +65,7 @@ func (o *issueOptions) issueToken(command *cobra.Command, buildClaims func(ctx c
 
 func newTokenCreateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "create --name NAME --scope append|read|monitor|audit|admin",
+		Use:   "create --name NAME --scope append|read|monitor|admin",
 		Short: "Create a token and print it",
 		Long:  "Create a token and print it. The cluster stores only its ID, name, scopes and limits, so it cannot be shown again.",
 		Example: `  quorlog token create --name depot-7 --scope append --topics parcel-scans --request-id-prefix depot-7/ --output depot-7.token
@@ -75,7 +75,7 @@ func newTokenCreateCommand() *cobra.Command {
 	var claims auth.Claims
 	options, flags := addIssueFlags(command, "until it is revoked"), command.Flags()
 	flags.StringVar(&claims.Name, "name", "", "`NAME` of the token's user, which its events record and which owns its cursors")
-	scopeNames := flags.StringSlice("scope", nil, "`SCOPE,...` of the token: append, read, monitor, audit or admin")
+	scopeNames := flags.StringSlice("scope", nil, "`SCOPE,...` of the token: append, read, monitor or admin")
 	flags.StringSliceVar(&claims.Topics, "topics", nil, "permit appends, reads and lookups only in `TOPIC,...` (default all)")
 	flags.StringVar(&claims.RequestIDPrefix, "request-id-prefix", "", "permit only request IDs that start with `PREFIX`")
 	flags.StringVar(&claims.CursorPrefix, "cursor-prefix", "", "permit only cursors and Kafka groups whose names start with `PREFIX`")
@@ -105,7 +105,7 @@ func newTokenCreateCommand() *cobra.Command {
 func validateClaims(claims auth.Claims, flags *pflag.FlagSet) error {
 	switch {
 	case len(claims.Scopes) == 0:
-		return errors.New("--scope is missing; use append, read, monitor, audit or admin, or several with commas")
+		return errors.New("--scope is missing; use append, read, monitor or admin, or several with commas")
 	case (claims.IsLimited() || claims.HasQuota()) && slices.Contains(claims.Scopes, auth.ScopeAdmin):
 		return errors.New("--scope admin permits everything, so it takes no --topics, --request-id-prefix, --require-request-id, --cursor-prefix, --max-rate or --max-bytes-rate")
 	case flags.Changed("max-rate") && claims.MaxRate == 0, flags.Changed("max-bytes-rate") && claims.MaxBytesRate == 0, max(claims.MaxRate, claims.MaxBytesRate) > event.MaxQuota:

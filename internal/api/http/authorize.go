@@ -35,7 +35,6 @@ var scopesByRoute = map[*route]routeScopes{
 	routes["/v1/elections"]:           {get: auth.ScopeAny},
 	routes["/v1/replicas"]:            {get: auth.ScopeAny},
 	routes["/v1/usage"]:               {get: auth.ScopeMonitor},
-	routes["/v1/audit"]:               {get: auth.ScopeAudit},
 	routes["/metrics"]:                {get: auth.ScopeAny},
 	routes["/healthz"]:                {get: auth.ScopePublic},
 	routes["/readyz"]:                 {get: auth.ScopePublic},

@@ -85,9 +85,6 @@ func parseCursorWrite(request *http.Request, query url.Values) (service.CursorWr
 	if err != nil {
 		return write, err
 	}
-	if write.IsAudited = query.Has("audit"); write.IsAudited && query.Get("audit") != "1" {
-		return write, newParameterError("audit", query.Get("audit"), "1, or omit it")
-	}
 	if body.Name != "" && body.Name != write.Name {
 		return write, problem.Errorf(problem.InvalidRequest, "name is %.255q in the body and %.255q in the path; remove it from the body", body.Name, write.Name)
 	}

@@ -37,9 +37,6 @@ func appendReceipt(buffer []byte, receipt event.Receipt, hasCount bool) []byte {
 func appendProblem(buffer []byte, statusCode int, failure *problem.Error) []byte {
 	buffer = appendStringField(buffer, `{"code":`, string(failure.Code))
 	buffer = appendStringField(buffer, `,"detail":`, failure.Detail)
-	if failure.Variant == problem.VariantDefeatedCondition {
-		buffer = append(buffer, `,"permanent":true`...)
-	}
 	switch failure.Code {
 	case problem.NotFound:
 	case problem.Trimmed:

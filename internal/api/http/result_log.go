@@ -38,7 +38,6 @@ func (l *resultLog) encodeLastRun() {
 	l.encoder.PutBool(l.last.failure != nil)
 	if l.last.failure != nil {
 		l.last.failure.Encode(&l.encoder)
-		l.last.failure.EncodeVariant(&l.encoder)
 	} else {
 		l.last.receipt.Encode(&l.encoder)
 	}
@@ -52,7 +51,6 @@ func (l *resultLog) writeLines(writer *chunkWriter) error {
 		resultCount := decoder.ReadUvarint()
 		if decoder.ReadBool() {
 			failure := problem.Decode(decoder)
-			failure.DecodeVariant(decoder)
 			line = appendProblem(line[:0], getStatusCode(failure.Code), failure)
 		} else {
 			line = appendReceipt(line[:0], event.DecodeReceipt(decoder), true)

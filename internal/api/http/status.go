@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -31,7 +33,7 @@ func (h *handler) serveWithoutRevocationList(response http.ResponseWriter, reque
 		return h.writeDocument(response, request, map[string][]service.Member{"members": {{Name: status.Name, Role: status.Role, State: service.Alive}}})
 	}
 	return h.writeDocument(response, request, service.Status{
-		Name: status.Name, Role: status.Role, State: status.State, WaitingFor: status.WaitingFor, IsReduced: true, Warnings: []string{service.ReducedStatusWarning},
+		Name: status.Name, Role: status.Role, State: status.State, WaitingFor: status.WaitingFor, Warnings: []string{service.ReducedStatusWarning},
 	})
 }
 
@@ -61,7 +63,7 @@ func (h *handler) serveReadiness(response http.ResponseWriter, request *http.Req
 	if status.IsCommitStalled {
 		return problem.Errorf(problem.NoQuorum, "member %q is not ready: no majority of the voters can store appends; run `quorlog status` for the cause", status.Name)
 	}
-	if status.HasQuorum && status.IsSlow {
+	if status.HasQuorum && slices.ContainsFunc(status.Warnings, func(warning string) bool { return strings.HasPrefix(warning, service.SlowGatewayWarning) }) {
 		return problem.Errorf(problem.Lagging, "member %q is not ready: %s; see /v1/status", status.Name, service.SlowGatewayWarning)
 	}
 	code := problem.NoQuorum

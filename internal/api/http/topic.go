@@ -50,40 +50,23 @@ func (h *handler) serveTopicCreation(response http.ResponseWriter, request *http
 	return err
 }
 
-func (h *handler) serveTopicDeletion(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
-		return h.backend.DeleteTopic(ctx, strings.TrimPrefix(request.URL.Path, topicPathPrefix))
-	})
-}
-
-func (h *handler) servePartitionAddition(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	requested, err := readTopicBody(request.Body)
-	if err != nil || requested.PartitionCount == 0 || requested != (service.Topic{PartitionCount: requested.PartitionCount}) {
-		return problem.Errorf(problem.InvalidRequest, `POST adds partitions to a topic, and PUT creates one; send only {"partition_count": N}, with the new total from 1 to %d`, event.MaxPartitionCount)
-	}
-	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
-		return h.backend.AddPartitions(ctx, strings.TrimPrefix(request.URL.Path, topicPathPrefix), requested.PartitionCount)
-	})
-}
-
 // readTopicBody returns a topic without a name. It rejects unknown fields, because
-// the default that a misspelled one would select cannot be undone.
+// the default that a misspelled one would select can never be changed.
 func readTopicBody(body io.Reader) (service.Topic, error) {
 	text, err := io.ReadAll(io.LimitReader(body, maxTopicBodyBytes+1))
 	if err != nil {
 		return service.Topic{}, newBodyError(err)
 	}
 	var decoded struct {
-		PartitionCount  int  `json:"partition_count"`
-		IsVersioned     bool `json:"versioned"`
-		HasDenseOffsets bool `json:"dense_offsets"`
+		PartitionCount int  `json:"partition_count"`
+		IsVersioned    bool `json:"versioned"`
 	}
 	if trimmed := strings.TrimSpace(strings.TrimPrefix(string(text), byteOrderMark)); trimmed != "" {
 		err = json.Unmarshal([]byte(trimmed), &decoded, json.RejectUnknownMembers(true))
 	}
 	if err != nil || len(text) > maxTopicBodyBytes {
-		return service.Topic{}, problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid; send {"partition_count": N, "versioned": false, "dense_offsets": false} with an integer N from 1 to %d, or no body for %d partitions`,
+		return service.Topic{}, problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid; send {"partition_count": N, "versioned": false} with an integer N from 1 to %d, or no body for %d partitions`,
 			text, event.MaxPartitionCount, service.DefaultPartitionCount)
 	}
-	return service.Topic{PartitionCount: decoded.PartitionCount, IsVersioned: decoded.IsVersioned, HasDenseOffsets: decoded.HasDenseOffsets}, nil
+	return service.Topic{PartitionCount: decoded.PartitionCount, IsVersioned: decoded.IsVersioned}, nil
 }

@@ -48,8 +48,7 @@ func (h *handler) checkTailStart(ctx context.Context, read service.ReadRequest) 
 	if read.Filter.HasTopic() {
 		ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
 		defer cancel()
-		_ = h.backend.RefreshTopics(ctx) // A stale first offset is only lower.
-		if topic, _ := h.backend.PeekTopic(read.Filter.Topic); topic.FirstOffset >= startOffset {
+		if topic, err := h.backend.GetTopic(ctx, read.Filter.Topic); err == nil && topic.FirstOffset >= startOffset {
 			return nil
 		}
 	}

@@ -24,26 +24,14 @@ import (
 type failingRegistry struct {
 	service.TopicRegistry
 	failureCount atomic.Int32
-	// isFailing is true until the lookup whose refresh has failed looks at the view again.
-	isFailing atomic.Bool
 }
 
-func (r *failingRegistry) PeekTopic(name string) (service.Topic, bool) {
+func (r *failingRegistry) GetTopic(ctx context.Context, name string) (service.Topic, error) {
 	if r.failureCount.Load() > 0 {
-		if r.isFailing.Swap(false) {
-			r.failureCount.Add(-1)
-		}
-		return service.Topic{}, false
+		r.failureCount.Add(-1)
+		return service.Topic{}, problem.NoQuorum
 	}
-	return r.TopicRegistry.PeekTopic(name)
-}
-
-func (r *failingRegistry) RefreshTopics(ctx context.Context) error {
-	if r.failureCount.Load() > 0 {
-		r.isFailing.Store(true)
-		return problem.NoQuorum
-	}
-	return r.TopicRegistry.RefreshTopics(ctx)
+	return r.TopicRegistry.GetTopic(ctx, name)
 }
 
 type requestFinderFunc func(ctx context.Context, requestID string) (event.Receipt, error)

@@ -74,7 +74,7 @@ func (s *server) awaitBatch(ctx context.Context, pending *pendingBatch) error {
 
 // isStoredWhole reports whether finishBatches would return a success at once.
 func (p *pendingBatch) isStoredWhole() bool {
-	return p.err == nil && p.denseLookups == nil && !p.plan.IsSplit && p.answeredCount.Load() == 1
+	return p.err == nil && !p.plan.IsSplit && p.answeredCount.Load() == 1
 }
 
 // finishBatches runs on the responder.
@@ -82,7 +82,7 @@ func (c *connection) finishBatches(ctx context.Context, batches []*pendingBatch)
 	c.memory.pin()
 	defer c.memory.unpin()
 	c.awaitBatches(ctx, batches)
-	results := mapSlice(batches, func(pending *pendingBatch) batchResult {
+	return mapSlice(batches, func(pending *pendingBatch) batchResult {
 		baseOffset, err := pending.getBaseOffset()
 		if pending.run != nil {
 			err = c.answerBatch(pending, err)
@@ -92,8 +92,6 @@ func (c *connection) finishBatches(ctx context.Context, batches []*pendingBatch)
 		}
 		return batchResult{runKey{pending.topic, pending.partition}, baseOffset, err}
 	})
-	c.convertBaseOffsets(ctx, batches, results)
-	return results
 }
 
 // answerBatch turns the batch's own result into its answer.
@@ -166,7 +164,7 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 		}
 		return s.refuseReusedSequence(ctx, pending)
 	case errors.Is(refusal, problem.PredecessorMissing) && pending.plan.IsFirst && first.After != "":
-		if problem.IsArchiveFailure(refusal) {
+		if problem.IsUnreadablePredecessor(refusal) {
 			pending.acceptRetryWithoutPredecessor()
 			return refusal
 		}

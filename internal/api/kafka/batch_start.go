@@ -31,8 +31,6 @@ type pendingBatch struct {
 	omitsAnswer bool
 	// quirks are those of the batch's request.
 	quirks quirkSet
-	// denseLookups is nil unless the answer needs a dense offset.
-	denseLookups *denseLookupQueue
 	// isFenced is kafkastate.Location.IsFenced.
 	isFenced bool
 	// err is the answer to a batch that has failed. The responder may set it too.
@@ -51,8 +49,6 @@ type pendingBatch struct {
 	// receipts has the zero value for each append of a split batch that had a request ID conflict.
 	receipts      []event.Receipt
 	answeredCount atomic.Int64
-	// denseLookup is set before outcome delivers nil, or else by the responder.
-	denseLookup *denseLookup
 
 	// These fields belong to the responder. resends has an element for each request ID conflict.
 	result  kafkaproducer.Result
@@ -269,9 +265,6 @@ func (p *pendingBatch) recordResult(index int, receipt event.Receipt, err error)
 		return
 	}
 	if p.answeredCount.Add(1) == int64(len(p.receipts)) {
-		if p.denseLookups != nil && !p.plan.IsSplit {
-			p.denseLookup = p.denseLookups.startLookup(p, p.receipts)
-		}
 		p.outcome <- nil
 	}
 }

@@ -6,12 +6,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
 // cursorClamper converts the cursors of one OffsetFetch, with one call to the leader for the ends of all its topics.
@@ -23,16 +22,12 @@ type cursorClamper struct {
 
 func (s *server) newCursorClamper(ctx context.Context, requested []kmsg.OffsetFetchRequestTopic) cursorClamper {
 	return cursorClamper{s, sync.OnceValues(func() (topicEndsSet, error) {
-		topics, lookup := topicEndsSet{}, s.newTopicLookup()
-		lookup.timeout = service.DefaultTimeout
+		topics, lookup := topicEndsSet{}, topicLookup{list: s.topicList}
 		for _, current := range requested {
-			if auth.GetGrant(ctx).AuthorizeTopic(current.Topic) != nil || event.ValidateTopic(current.Topic) != nil {
-				continue
-			}
 			switch topic, err := lookup.findTopic(ctx, current.Topic); {
 			case err == nil:
 				topics.addTopic(s.partitionEnds.getTopicEnds(topic))
-			case !errors.Is(err, kerr.UnknownTopicOrPartition):
+			case !errors.Is(err, problem.NotFound) && !errors.Is(err, problem.InvalidRequest) && !errors.Is(err, problem.Forbidden):
 				return nil, err
 			}
 		}
@@ -53,38 +48,11 @@ func (c cursorClamper) submitIdleCursors(grant *auth.Grant, topicName string, cu
 	}
 }
 
-// convertToDenseOffsets takes a response with the results of clampCursor.
-func (c cursorClamper) convertToDenseOffsets(ctx context.Context, received *request, response *kmsg.OffsetFetchResponse) {
-	var searches []denseSearch
-	for _, topic := range response.Topics {
-		for i := range topic.Partitions {
-			result := &topic.Partitions[i]
-			if result.Offset == noCommittedOffset {
-				continue
-			}
-			if topics, _ := c.findTopics(); topics[topic.Topic] != nil && topics[topic.Topic].topic.HasDenseOffsets {
-				selected := partition{topics[topic.Topic].topic, event.Partition(result.Partition)}
-				searches = append(searches, newDenseConversion(selected, &result.Offset, func(err error) {
-					result.ErrorCode = received.reportError(offsetFetchErrors, err)
-					response.ErrorCode = result.ErrorCode
-				}))
-			}
-		}
-	}
-	c.runDenseSearches(ctx, searches)
-}
-
-// clampCursor returns an offset from the partition's earliest to its latest, from which the same records follow as from listed.
+// clampCursor returns an offset from the partition's earliest to its latest, from which the same records follow as from nextOffset.
 // sarama silently replaces any other offset with its default. Such a cursor comes from another API.
-func (c cursorClamper) clampCursor(ctx context.Context, topicName string, index int32, listed service.Cursor) (event.Offset, error) {
+func (c cursorClamper) clampCursor(ctx context.Context, topicName string, index int32, nextOffset event.Offset) (event.Offset, error) {
 	topics, err := c.findTopics()
-	ends, nextOffset := topics[topicName], listed.NextOffset
-	// Either the topic was deleted after the cursors were listed, or an append has moved the cursor since that deletion.
-	if current, _ := c.Backend.PeekTopic(topicName); err == nil && current.IsDeleted {
-		if stored, err := c.Backend.GetCursor(ctx, listed.Name); err != nil || stored.Version != listed.Version {
-			return 0, errTopicChanged
-		}
-	}
+	ends := topics[topicName]
 	if err != nil || ends == nil || index < 0 || int(index) >= ends.topic.PartitionCount {
 		return nextOffset, err
 	}

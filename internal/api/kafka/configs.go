@@ -24,7 +24,7 @@ type describedConfig struct {
 // brokerConfigs has the values of Kafka's settings that are nearest to what the log does.
 var brokerConfigs = []describedConfig{
 	{"auto.create.topics.enable", "true", kmsg.ConfigTypeBoolean, kmsg.ConfigSourceDefaultConfig},
-	{"delete.topic.enable", "true", kmsg.ConfigTypeBoolean, kmsg.ConfigSourceDefaultConfig},
+	{"delete.topic.enable", "false", kmsg.ConfigTypeBoolean, kmsg.ConfigSourceDefaultConfig},
 	{"message.max.bytes", strconv.Itoa(event.MaxAppendBytes), kmsg.ConfigTypeInt, kmsg.ConfigSourceDefaultConfig},
 	{"min.insync.replicas", "1", kmsg.ConfigTypeInt, kmsg.ConfigSourceDefaultConfig},
 	{"num.partitions", strconv.Itoa(service.DefaultPartitionCount), kmsg.ConfigTypeInt, kmsg.ConfigSourceDefaultConfig},

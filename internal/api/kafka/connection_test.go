@@ -34,7 +34,7 @@ func FuzzServeConnection(f *testing.F) {
 	seeds := []kmsg.Request{
 		testBatch{}.buildRequest("a"),
 		&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new(event.WholeLogTopic)}}},
-		&kmsg.FetchRequest{Topics: []kmsg.FetchRequestTopic{{TopicID: hashTopicName(event.WholeLogTopic), Partitions: make([]kmsg.FetchRequestTopicPartition, 1)}}},
+		&kmsg.FetchRequest{Topics: []kmsg.FetchRequestTopic{{TopicID: getTopicID(event.WholeLogTopic), Partitions: make([]kmsg.FetchRequestTopicPartition, 1)}}},
 		&kmsg.ListOffsetsRequest{Topics: []kmsg.ListOffsetsRequestTopic{{Topic: event.WholeLogTopic, Partitions: make([]kmsg.ListOffsetsRequestTopicPartition, 1)}}},
 		&kmsg.OffsetCommitRequest{Group: "g", Topics: []kmsg.OffsetCommitRequestTopic{{Topic: event.WholeLogTopic, Partitions: make([]kmsg.OffsetCommitRequestTopicPartition, 1)}}},
 		&kmsg.JoinGroupRequest{Group: "g", SessionTimeoutMillis: 1000, Protocols: make([]kmsg.JoinGroupRequestProtocol, 1)},
@@ -47,7 +47,7 @@ func FuzzServeConnection(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		config := newConfig(servicetest.FillLog(t, 2, 2, 1))
-		config.Backend.CursorStore = cursor.Store{State: logstate.NewClient(leaderlessUplink{}, "gateway-1", servicetest.GetMaxFeatureLevel), Log: leaderlessUplink{}}
+		config.Backend.CursorStore = cursor.Store{State: logstate.NewClient(leaderlessUplink{}), Log: leaderlessUplink{}}
 		config.Registry = metrics.NewRegistry()
 		s := newServer(config)
 		defer s.coordinator.UnloadGroups()

@@ -49,7 +49,6 @@ var apis = map[kmsg.Key]api{
 	kmsg.LeaveGroup:              {0, 5, auth.ScopeRead, serveInOrder((*connection).serveLeaveGroup)},
 	kmsg.OffsetCommit:            {1, 8, auth.ScopeRead, serveInOrder((*connection).serveOffsetCommit)},
 	kmsg.OffsetFetch:             {1, 8, auth.ScopeRead, serveInOrder((*connection).serveOffsetFetch)},
-	kmsg.OffsetDelete:            {0, 0, auth.ScopeRead, serveInOrder((*connection).serveOffsetDelete)},
 	kmsg.ListGroups:              {0, 5, auth.ScopeRead, serveInOrder((*connection).serveListGroups)},
 	kmsg.DescribeGroups:          {0, 5, auth.ScopeRead, serveInOrder((*connection).serveDescribeGroups)},
 	kmsg.DeleteGroups:            {0, 2, auth.ScopeRead, serveInOrder((*connection).serveDeleteGroups)},

@@ -41,7 +41,6 @@ var (
 		problem.TooLarge:        kerr.MessageTooLarge,
 		problem.InvalidRequest:  kerr.InvalidRecord,
 		problem.VersionConflict: kerr.InvalidRecord,
-		problem.NotFound:        kerr.UnknownTopicOrPartition,
 		problem.Forbidden:       kerr.TopicAuthorizationFailed,
 	}}
 	producerIDErrors = errorTable{defaultError: kerr.CoordinatorLoadInProgress, byCode: map[problem.Code]*kerr.Error{
@@ -60,22 +59,16 @@ var (
 		problem.Forbidden:      kerr.TopicAuthorizationFailed,
 		problem.TooLarge:       kerr.PolicyViolation,
 		problem.InvalidRequest: kerr.InvalidRequest,
-		problem.NotFound:       kerr.UnknownTopicOrPartition,
-		problem.StorageFull:    kerr.PolicyViolation,
-		problem.OutcomeUnknown: kerr.RequestTimedOut,
 	}}
 	groupErrors = errorTable{defaultError: kerr.CoordinatorNotAvailable, byCode: map[problem.Code]*kerr.Error{
-		problem.Forbidden:   kerr.GroupAuthorizationFailed,
-		problem.StorageFull: kerr.PolicyViolation,
+		problem.Forbidden: kerr.GroupAuthorizationFailed,
 	}}
 	// The Java client 3.6 throws an exception from `poll` if an OffsetFetch gets COORDINATOR_NOT_AVAILABLE.
 	offsetFetchErrors = errorTable{defaultError: kerr.NotCoordinator, byCode: groupErrors.byCode}
 	commitErrors      = errorTable{defaultError: kerr.CoordinatorNotAvailable, byCode: map[problem.Code]*kerr.Error{
 		problem.Forbidden:      kerr.GroupAuthorizationFailed,
 		problem.InvalidRequest: kerr.OffsetOutOfRange,
-		problem.NotFound:       kerr.UnknownTopicOrPartition,
 		problem.TooLarge:       kerr.InvalidCommitOffsetSize,
-		problem.StorageFull:    kerr.PolicyViolation,
 	}}
 )
 
@@ -100,11 +93,6 @@ func (r *request) reportError(table errorTable, err error) int16 {
 		r.firstErrorCode, r.firstError = code, err
 	}
 	return code
-}
-
-// newErrorSetter returns a function that stores the result of reportError in code.
-func (r *request) newErrorSetter(table errorTable, code *int16) func(error) {
-	return func(err error) { *code = r.reportError(table, err) }
 }
 
 func getErrorName(code int16) string {

@@ -18,16 +18,6 @@ const minRedirectVersion = 11
 
 type fetchResult = kmsg.FetchResponseTopicPartition
 
-// fetchTarget is a partition of a Fetch that this member serves.
-type fetchTarget struct {
-	stream    *stream
-	requested kmsg.FetchRequestTopicPartition
-	result    *fetchResult
-	// offset is the requested one as a log offset, unless err is set.
-	offset event.Offset
-	err    error
-}
-
 func (c *connection) serveFetch(ctx context.Context, received *request, body *kmsg.FetchRequest) kmsg.Response {
 	response := kmsg.NewPtrFetchResponse()
 	// The epochs 0 and -1 ask for a full fetch, whatever the ID is. The response's ID 0 then says that there is no session.
@@ -43,7 +33,8 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 	}
 	c.trackFetch(received, query.wait, false)
 	c.renewLeadership(received, query.wait)
-	var targets []fetchTarget
+	// servedResults has an element for each of query.streams.
+	var servedResults []*fetchResult
 	for _, topic := range body.Topics {
 		var topicError error
 		if body.Version >= minTopicIDVersion {
@@ -56,7 +47,7 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 			result.Partition, result.HighWatermark, result.RecordBatches = requested.Partition, -1, []byte{} // librdkafka rejects null.
 			selected, err := filter.admitPartition(ctx, topic.Topic, requested.Partition)
 			if err = cmp.Or(topicError, err); err == nil {
-				err = c.checkFetch(received, selected, requested)
+				err = c.checkFetch(received, requested)
 			}
 			if err != nil {
 				c.failFetch(received, err, result)
@@ -66,15 +57,17 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 				opened.redirectTime, result.PreferredReadReplica, query.wait = now, FollowerNodeID, 0
 				c.trackFetch(received, 0, true)
 			} else {
-				targets = append(targets, fetchTarget{stream: opened, requested: requested, result: result, offset: event.Offset(requested.FetchOffset)})
+				c.checkRepeat(received, requested, opened)
+				isSequential := opened.seekTo(event.Offset(requested.FetchOffset), int(min(body.MaxBytes, requested.PartitionMaxBytes)))
+				opened.acceptsGap, query.hasSeek = received.quirks.acceptsEmptyBatch(requested), query.hasSeek || !isSequential
+				query.streams, query.isSequential, servedResults = append(query.streams, opened), query.isSequential || isSequential, append(servedResults, result)
 			}
 		}
 		response.Topics = append(response.Topics, kmsg.FetchResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID, Partitions: results})
 	}
-	servedResults := c.seekStreams(ctx, received, targets, &query)
 	if len(query.streams) == 0 {
 		c.fetcher.releaseMemory()
-	} else if err := c.fillConfirmedStreams(ctx, query, filter); err != nil || c.hasLostLeadership(received) {
+	} else if err := c.fetcher.fillStreams(ctx, query); err != nil || c.hasLostLeadership(received) {
 		c.fetcher.releaseMemory()
 		c.failFetch(received, cmp.Or[error](err, kerr.NotLeaderForPartition), servedResults...)
 	} else {
@@ -83,51 +76,22 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 	return response
 }
 
-func (c *connection) fillConfirmedStreams(ctx context.Context, query fetchQuery, filter *partitionFilter) error {
-	if err := c.fetcher.fillStreams(ctx, query); err != nil {
-		return err
-	}
-	return filter.topics.confirmTopics(ctx)
-}
-
-// seekStreams sets query.streams, and returns a result for each. It answers the other targets with an error.
-func (c *connection) seekStreams(ctx context.Context, received *request, targets []fetchTarget, query *fetchQuery) (results []*fetchResult) {
-	c.convertFetchOffsets(ctx, targets)
-	for _, target := range targets {
-		if target.err != nil {
-			c.failFetch(received, target.err, target.result)
-			query.wait = 0
-			continue
-		}
-		c.checkRepeat(received, target)
-		opened, requested := target.stream, target.requested
-		isSequential := opened.seekTo(target.offset, min(query.maxBytes, int(requested.PartitionMaxBytes)))
-		opened.dense.fetch, opened.dense.sent, opened.dense.isKnown = event.DenseOffset(requested.FetchOffset), event.DenseOffset(requested.FetchOffset), true
-		opened.acceptsGap, query.hasSeek = received.quirks.acceptsEmptyBatch(requested) && !opened.hasDenseOffsets(), query.hasSeek || !isSequential
-		query.streams, query.isSequential, results = append(query.streams, opened), query.isSequential || isSequential, append(results, target.result)
-	}
-	return results
-}
-
-func (c *connection) checkFetch(received *request, selected partition, requested kmsg.FetchRequestTopicPartition) error {
+func (c *connection) checkFetch(received *request, requested kmsg.FetchRequestTopicPartition) error {
 	if _, err := c.checkLeaderEpoch(getFetchEpoch(received, requested)); err != nil {
 		return err
 	}
 	if requested.FetchOffset < 0 {
 		return kerr.OffsetOutOfRange
 	}
-	return cmp.Or(c.checkPosition(received, getHistoryPosition(selected.topic, requested.FetchOffset)), c.checkHandover())
+	return cmp.Or(c.checkPosition(received, event.Offset(requested.FetchOffset)), c.checkHandover())
 }
 
 // answerFetch gives each partition one batch at most. Only the response's first batch may exceed query.maxBytes.
 func (c *connection) answerFetch(ctx context.Context, received *request, query fetchQuery, results []*fetchResult) {
-	c.recheckDenseRanges(ctx, received, query.streams, results)
 	responseBytes := 0
 	for i, current := range query.streams {
 		result, topic := results[i], current.partition.topic
-		if current.isOutOfRange && current.hasDenseOffsets() {
-			continue
-		} else if current.isOutOfRange {
+		if current.isOutOfRange {
 			// Without the start, a consumer on a follower takes its offset to be beyond the end.
 			result.LogStartOffset = int64(current.ends.getStartOffset(current.partition.index))
 			result.ErrorCode = received.reportError(readErrors, kerr.OffsetOutOfRange)

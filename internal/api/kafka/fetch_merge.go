@@ -4,6 +4,10 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // A consumer with quirkMergesFetches must not get the records of one position in two responses that it may handle together.
@@ -44,15 +48,15 @@ func (c *connection) checkPause(received *request) bool {
 
 // checkRepeat must precede the stream's seekTo. Only the first repeat of a position can be merged with the original, because the
 // consumer omits a partition while it has a response for it. The next repeat is served, so a seek costs one round trip.
-func (c *connection) checkRepeat(received *request, target fetchTarget) {
-	if !received.quirks.has(quirkMergesFetches) || received.quirks.isKafkaGo(target.requested) {
+func (c *connection) checkRepeat(received *request, requested kmsg.FetchRequestTopicPartition, opened *stream) {
+	if !received.quirks.has(quirkMergesFetches) || received.quirks.isKafkaGo(requested) {
 		return
 	}
 	c.iteratorWarning.Do(func() {
 		c.Logger.Warn("a Kafka consumer may be kafka-python, whose iterator can repeat records if the network delays a response "+
 			"while its gateway changes; read with poll", "client", c.clientHost, "client_id", truncateClientID(received.clientID))
 	})
-	opened, offset := target.stream, target.offset
+	offset := event.Offset(requested.FetchOffset)
 	opened.omitsRecords = !opened.omitsRecords && offset == opened.fetchOffset && offset < opened.sentOffset
 }
 

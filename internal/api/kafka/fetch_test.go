@@ -19,7 +19,7 @@ import (
 
 func (c *testConn) fetchFrom(offset int64, maxBytes int32) kmsg.FetchResponseTopicPartition {
 	partition := kmsg.FetchRequestTopicPartition{FetchOffset: offset, PartitionMaxBytes: maxBytes}
-	body := &kmsg.FetchRequest{MaxBytes: maxBytes, Topics: []kmsg.FetchRequestTopic{{Topic: event.WholeLogTopic, TopicID: hashTopicName(event.WholeLogTopic), Partitions: []kmsg.FetchRequestTopicPartition{partition}}}}
+	body := &kmsg.FetchRequest{MaxBytes: maxBytes, Topics: []kmsg.FetchRequestTopic{{Topic: event.WholeLogTopic, TopicID: getTopicID(event.WholeLogTopic), Partitions: []kmsg.FetchRequestTopicPartition{partition}}}}
 	return c.roundTrip(body).(*kmsg.FetchResponse).Topics[0].Partitions[0]
 }
 

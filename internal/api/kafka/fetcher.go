@@ -72,10 +72,6 @@ func (f *fetcher) initialize(s *server, evict func()) {
 func (f *fetcher) openStream(selected partition, now time.Time) *stream {
 	opened := f.streams[selected]
 	if opened == nil {
-		// One scan routes each name by one topic.
-		if topic := selected.topic; topic.EarlierCounts != "" {
-			maps.DeleteFunc(f.streams, func(other partition, _ *stream) bool { return other.topic.Name == topic.Name && other.topic != topic })
-		}
 		opened = &stream{partition: selected, ends: f.partitionEnds.getTopicEnds(selected.topic)}
 		f.streams[selected] = opened
 	}
@@ -196,10 +192,9 @@ func (f *fetcher) planScan(query fetchQuery) *pageScan {
 	scan := &pageScan{from: f.selectScanOffset(query.streams), eventLimit: replayPageEvents, maxBytes: maxPageBytes - event.MaxEventBytes/2, bytesPerEvent: f.bytesPerEvent}
 	oldestRequestTime := query.streams[0].requestTime.Add(-streamActivityTimeout)
 	for _, current := range f.streams {
-		isPositioned := current.dense.isKnown || !current.hasDenseOffsets()
-		if isPositioned && current.scanOffset >= scan.from && current.requestTime.After(oldestRequestTime) && current.requestTime.After(current.redirectTime) {
+		if current.scanOffset >= scan.from && current.requestTime.After(oldestRequestTime) && current.requestTime.After(current.redirectTime) {
 			scan.targets = append(scan.targets, scanTarget{
-				stream: current, partition: current.partition, from: current.scanOffset, nextDense: current.getNextDenseOffset(), byteShare: current.byteShare,
+				stream: current, partition: current.partition, from: current.scanOffset, byteShare: current.byteShare,
 				encoder: kafkarecord.Encoder{MaxBytes: current.maxBatchBytes, LeaderEpoch: query.leaderEpoch},
 			})
 		}

@@ -77,9 +77,7 @@ func (c *connection) setHighWatermarks(ctx context.Context, streams []*stream, r
 			if result := results[i]; !current.isOutOfRange {
 				offset, isGuess := c.findHighWatermark(ctx, current)
 				result.HighWatermark, result.LastStableOffset, hasGuess = int64(offset), int64(offset), hasGuess || isGuess
-				if result.LogStartOffset = int64(current.ends.getStartOffset(current.partition.index)); current.hasDenseOffsets() {
-					c.convertToDenseBounds(current, result, isGuess)
-				}
+				result.LogStartOffset = int64(current.ends.getStartOffset(current.partition.index))
 			}
 		}
 		if !hasGuess {

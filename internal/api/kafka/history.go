@@ -59,29 +59,22 @@ func (c *connection) checkPosition(received *request, nextOffset event.Offset) e
 
 // serveOffsetForLeaderEpoch tells a consumer how much of the history that it has read this cluster shares.
 func (c *connection) serveOffsetForLeaderEpoch(ctx context.Context, received *request, body *kmsg.OffsetForLeaderEpochRequest) kmsg.Response {
-	ctx, cancel := context.WithTimeout(ctx, offsetQueryTimeout)
-	defer cancel()
 	response := kmsg.NewPtrOffsetForLeaderEpochResponse()
 	filter, getLogEnd := c.newPartitionFilter(received), sync.OnceValues(func() (event.Offset, error) { return c.fetchLogEnd(ctx) })
-	var denseSearches []denseSearch
 	for _, topic := range body.Topics {
-		results := make([]kmsg.OffsetForLeaderEpochResponseTopicPartition, len(topic.Partitions))
-		for i, requested := range topic.Partitions {
-			result := &results[i]
-			result.Default()
-			selected, err := filter.admitPartition(ctx, topic.Topic, requested.Partition)
+		topicResponse := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
+		for _, requested := range topic.Partitions {
+			result := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
+			_, err := filter.admitPartition(ctx, topic.Topic, requested.Partition)
 			if err == nil {
 				result.LeaderEpoch = requested.LeaderEpoch
 				result.EndOffset, err = c.findEpochEnd(requested, getLogEnd)
 			}
 			result.Partition, result.ErrorCode = requested.Partition, received.reportError(readErrors, err)
-			if err == nil && selected.topic.HasDenseOffsets {
-				denseSearches = append(denseSearches, newDenseConversion(selected, &result.EndOffset, received.newErrorSetter(readErrors, &result.ErrorCode)))
-			}
+			topicResponse.Partitions = append(topicResponse.Partitions, result)
 		}
-		response.Topics = append(response.Topics, kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic, Partitions: results})
+		response.Topics = append(response.Topics, topicResponse)
 	}
-	c.runDenseSearches(ctx, denseSearches)
 	return response
 }
 

@@ -95,7 +95,7 @@ func (s *server) moveIdleCursors(ctx context.Context, ends *topicEnds, cursors [
 		}
 		scanOffset = min(from+replayPageEvents, end)
 		err := s.scanRecords(ctx, s.Backend.Resources.ClientMemory, from, scanOffset, event.Filter{Topic: topic.Name}, func(record *event.RecordView) {
-			lastEnds[topic.GetPartition(record)] = record.Offset + 1
+			lastEnds[record.GetPartition(topic.PartitionCount)] = record.Offset + 1
 		})
 		if err != nil {
 			return err
@@ -110,7 +110,7 @@ func (s *server) moveIdleCursors(ctx context.Context, ends *topicEnds, cursors [
 		if max(current.NextOffset, topic.FirstOffset) < ends.getStartOffset(current.index) {
 			continue
 		}
-		write := service.CursorWrite{Name: current.Name, NextOffset: end, KafkaMetadata: current.KafkaMetadata, ExpectedVersion: &current.Version, IsGroupProgress: true}
+		write := service.CursorWrite{Name: current.Name, NextOffset: end, KafkaMetadata: current.KafkaMetadata, ExpectedVersion: &current.Version}
 		if _, err := s.Backend.WriteCursor(ctx, write); err != nil {
 			return err
 		}

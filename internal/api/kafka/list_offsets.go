@@ -24,7 +24,6 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 	defer cancel()
 	response, filter, searchesByTime := kmsg.NewPtrListOffsetsResponse(), c.newPartitionFilter(received), map[int64]*timeSearch{}
 	earliestResults, latestResults := map[partition]*offsetResult{}, map[partition]*offsetResult{}
-	var denseSearches []denseSearch
 	for _, topic := range body.Topics {
 		results := make([]offsetResult, len(topic.Partitions))
 		for i, requested := range topic.Partitions {
@@ -36,8 +35,6 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 			}
 			switch unixMilli := requested.Timestamp; {
 			case err != nil:
-			case selected.topic.HasDenseOffsets && (unixMilli == earliestTimestamp || unixMilli == latestTimestamp):
-				denseSearches = append(denseSearches, newDenseBoundSearch(selected, unixMilli, &result.Offset, received.newErrorSetter(readErrors, &result.ErrorCode)))
 			case unixMilli == earliestTimestamp:
 				earliestResults[selected] = result
 			case unixMilli == latestTimestamp:
@@ -60,19 +57,9 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 		if err == nil {
 			err = c.searchByTime(ctx, search, deadline)
 		}
-		for i, result := range search.results {
+		for _, result := range search.results {
 			if result.Offset < 0 {
 				result.ErrorCode = received.reportError(readErrors, err)
-			} else if selected := search.partitions[i]; selected.topic.HasDenseOffsets {
-				denseSearches = append(denseSearches, newDenseConversion(selected, &result.Offset, received.newErrorSetter(readErrors, &result.ErrorCode)))
-			}
-		}
-	}
-	c.runDenseSearches(ctx, denseSearches)
-	if err := filter.topics.confirmTopics(ctx); err != nil {
-		for _, topic := range response.Topics {
-			for i := range topic.Partitions {
-				topic.Partitions[i].Offset, topic.Partitions[i].ErrorCode = -1, cmp.Or(topic.Partitions[i].ErrorCode, received.reportError(readErrors, err))
 			}
 		}
 	}

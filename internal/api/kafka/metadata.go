@@ -32,7 +32,7 @@ func (c *connection) serveMetadata(ctx context.Context, received *request, body 
 			for template.Partition = int32(len(partitions)); len(partitions) < found.PartitionCount; template.Partition++ {
 				partitions = append(partitions, template)
 			}
-			result.TopicID, result.Partitions, operations = hashTopicName(found.Name), partitions[:found.PartitionCount], topicOperations
+			result.TopicID, result.Partitions, operations = getTopicID(found.Name), partitions[:found.PartitionCount], topicOperations
 			// Patterns omit internal topics. One that matched the whole log would get each record twice.
 			result.IsInternal = found.Name == event.WholeLogTopic || event.IsReservedTopic(found.Name)
 		}

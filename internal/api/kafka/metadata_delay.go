@@ -46,7 +46,7 @@ func (d *metadataDelay) recordTopic(name string) (wasKnown bool) { return d.reco
 
 // recordResult reports whether the client has had errorCode for the topic already. librdkafka names a failed topic in every later request.
 func (d *metadataDelay) recordResult(name string, errorCode int16) (wasKnown bool) {
-	id := topicResult{hashTopicName(name), errorCode}
+	id := topicResult{getTopicID(name), errorCode}
 	if wasKnown = d.knownTopics[id]; !wasKnown && len(d.knownTopics) < maxPartitionsPerConnection {
 		if d.knownTopics == nil {
 			d.knownTopics = map[topicResult]bool{}

@@ -17,8 +17,9 @@ import (
 // partitionedRegistry has seen no topic.
 type partitionedRegistry struct{ leaderlessRegistry }
 
-func (partitionedRegistry) PeekTopic(string) (service.Topic, bool) { return service.Topic{}, false }
-func (partitionedRegistry) RefreshTopics(context.Context) error    { return problem.NoQuorum }
+func (partitionedRegistry) GetTopic(context.Context, string) (service.Topic, error) {
+	return service.Topic{}, problem.NoQuorum
+}
 
 // newPartitionedConfig describes the first of two gateways.
 func newPartitionedConfig() Config {

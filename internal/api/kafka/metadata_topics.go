@@ -39,7 +39,7 @@ func (s *server) findRequestedTopics(ctx context.Context, received *request, bod
 		found := requestedTopic{id: current.TopicID}
 		isNamed := current.Topic != nil && (*current.Topic != "" || found.id == topicID{})
 		if isNamed {
-			found.id = hashTopicName(*current.Topic)
+			found.id = getTopicID(*current.Topic)
 		}
 		if isAnswered[found.id] {
 			continue
@@ -47,7 +47,7 @@ func (s *server) findRequestedTopics(ctx context.Context, received *request, bod
 		if isAnswered[found.id] = true; isNamed {
 			found.Topic, found.err = filter.admitTopic(ctx, *current.Topic)
 			found.Name = *current.Topic
-			if mayCreate && errors.Is(found.err, kerr.UnknownTopicOrPartition) && !event.IsReservedTopic(found.Name) && !s.isTopicDeleted(found.Name) {
+			if mayCreate && errors.Is(found.err, kerr.UnknownTopicOrPartition) && !event.IsReservedTopic(found.Name) {
 				missingIndexes = append(missingIndexes, len(topics))
 			}
 		} else if name, err := filter.findTopicName(ctx, found.id); err != nil {
@@ -61,10 +61,10 @@ func (s *server) findRequestedTopics(ctx context.Context, received *request, bod
 		topics = append(topics, found)
 	}
 	callConcurrently(missingIndexes, func(index int) {
-		if created, err := s.Backend.ResolveTopic(ctx, topics[index].Name); err == nil {
-			topics[index].Topic, topics[index].err = created, nil
-		} else if !s.isTopicDeleted(topics[index].Name) {
-			topics[index].err = err
+		created, err := s.Backend.ResolveTopic(ctx, topics[index].Name)
+		topics[index].err = err
+		if err == nil {
+			topics[index].Topic = created
 		}
 	})
 	return slices.DeleteFunc(topics, func(found requestedTopic) bool {

@@ -28,9 +28,7 @@ type cursorChange struct {
 	service.CursorWrite
 	// removesOffset marks a commit of noCommittedOffset.
 	removesOffset bool
-	// densePartition, unless nil, means that NextOffset is still a dense offset of that partition.
-	densePartition *partition
-	err            error
+	err           error
 }
 
 // refusedCommit is the last member whose commit a connection has refused for good: a group never takes a member ID back.
@@ -63,25 +61,20 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 		fence, groupError = c.getCommitFence(ctx, received, sender, event.StateCondition{})
 		c.refusedCommit.recordResult(sender, groupError)
 	}
-	filter := c.newWriteFilter(received)
-	var changes []*cursorChange
+	filter := c.newPartitionFilter(received)
+	var changes, admitted []*cursorChange
 	for _, topic := range body.Topics {
 		for _, committed := range topic.Partitions {
 			change := cursorChange{err: groupError}
 			if groupError == nil {
 				change = c.convertCommit(ctx, received, filter, body.Group, topic.Topic, committed)
 			}
-			changes = append(changes, &change)
+			if changes = append(changes, &change); change.err == nil {
+				admitted = append(admitted, &change)
+			}
 		}
 	}
-	c.convertDenseCommits(ctx, changes)
-	// A later topic with the same name may number its records in the other way.
-	if err := filter.topics.confirmTopics(ctx); err != nil {
-		for _, change := range changes {
-			change.err = cmp.Or(change.err, err)
-		}
-	}
-	c.commitChanges(ctx, received, sender, fence, slices.DeleteFunc(slices.Clone(changes), func(change *cursorChange) bool { return change.err != nil }))
+	c.commitChanges(ctx, received, sender, fence, admitted)
 	response := kmsg.NewPtrOffsetCommitResponse()
 	for _, topic := range body.Topics {
 		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
@@ -109,35 +102,13 @@ func (c *connection) convertCommit(ctx context.Context, received *request, filte
 		change.NextOffset = selected.topic.FirstOffset
 	case committed.Offset == noCommittedOffset:
 		change.NextOffset, change.removesOffset = 0, true
-	case selected.topic.HasDenseOffsets:
-		change.densePartition = &selected
-	}
-	position := change.NextOffset
-	if change.densePartition != nil {
-		position = getHistoryPosition(selected.topic, committed.Offset)
 	}
 	// Below that level the metadata is dropped, as by release v0.3.0. A refusal would stop franz-go, which always sends some.
 	if committed.Metadata != nil && !change.removesOffset && c.Store.GetFeatureLevel() >= wire.FeatureLevel4 {
 		change.KafkaMetadata = *committed.Metadata
 	}
-	change.err = cmp.Or(err, c.checkPosition(received, position))
+	change.err = cmp.Or(err, c.checkPosition(received, change.NextOffset))
 	return change
-}
-
-// convertDenseCommits gives changes log offsets, so that trims and the other APIs understand their cursors.
-func (s *server) convertDenseCommits(ctx context.Context, changes []*cursorChange) {
-	var searches []denseSearch
-	for _, change := range changes {
-		if change.err == nil && change.densePartition != nil {
-			searches = append(searches, denseSearch{*change.densePartition, func(ctx context.Context, searcher denseSearcher) (err error) {
-				change.NextOffset, _, err = searcher.findLogOffset(ctx, event.DenseOffset(change.NextOffset))
-				return err
-			}, func(err error) { change.err = err }})
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, getCommitTimeout(len(searches))/2)
-	defer cancel()
-	s.runDenseSearches(ctx, searches)
 }
 
 // commitChanges repeats the writes whose fence has failed, for as long as the group still admits the sender. It reorders changes.
@@ -152,7 +123,6 @@ func (s *server) commitChanges(ctx context.Context, received *request, sender ka
 		}
 		callConcurrently(changes, func(change *cursorChange) {
 			write := change.CursorWrite
-			write.IsGroupProgress = sender.Generation >= 0
 			if write.Fence, write.ListGroup, change.err = fence, listGroup, nil; change.removesOffset {
 				write, change.err = s.convertToDeletion(write)
 			}

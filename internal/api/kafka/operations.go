@@ -20,7 +20,6 @@ var (
 		auth.ScopeAny:    {kmsg.ACLOperationDescribe, kmsg.ACLOperationDescribeConfigs},
 		auth.ScopeAppend: {kmsg.ACLOperationWrite, kmsg.ACLOperationCreate},
 		auth.ScopeRead:   {kmsg.ACLOperationRead},
-		auth.ScopeAdmin:  {kmsg.ACLOperationDelete, kmsg.ACLOperationAlter},
 	}
 	groupOperations = operationTable{auth.ScopeRead: {kmsg.ACLOperationRead, kmsg.ACLOperationDescribe, kmsg.ACLOperationDelete}}
 )

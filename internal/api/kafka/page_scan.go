@@ -29,9 +29,7 @@ type scanTarget struct {
 	stream    *stream
 	partition partition
 	// from is the stream's scanOffset when the scan was planned.
-	from event.Offset
-	// nextDense is the dense offset of the next record, if the topic has those.
-	nextDense event.DenseOffset
+	from      event.Offset
 	byteShare float64
 	encoder   kafkarecord.Encoder
 	batches   []kafkarecord.EncodedBatch
@@ -60,11 +58,7 @@ func (s *pageScan) encodePage(page service.Page) error {
 		if previousBytes == 0 {
 			target.encoder.Buffer = make([]byte, 0, int(target.byteShare*float64(expectedBytes+expectedBytes/8)))
 		}
-		clientOffset := int64(record.Offset)
-		if target.partition.topic.HasDenseOffsets {
-			clientOffset, target.nextDense = int64(target.nextDense), target.nextDense+1
-		}
-		target.encoder.Add(record, clientOffset)
+		target.encoder.Add(record)
 		if s.encodedBytes += len(target.encoder.Buffer) - previousBytes; s.encodedBytes >= s.maxBytes {
 			s.nextOffset = record.Offset + 1
 		}

@@ -19,7 +19,6 @@ import (
 // partitionEnds has what a member knows about the topics that its clients use. It is safe for concurrent use.
 type partitionEnds struct {
 	finder  service.PartitionEndFinder
-	view    service.TopicView
 	byTopic sync.Map
 }
 
@@ -46,11 +45,10 @@ type knownEnd struct {
 
 func (p *partitionEnds) getTopicEnds(topic service.Topic) *topicEnds {
 	found, exists := p.byTopic.Load(topic.Name)
-	if !exists || found.(*topicEnds).topic != topic {
+	if !exists {
 		added := &topicEnds{topic: topic, search: newEndSearch(topic)}
 		added.counted.Store(new(countedEnds))
-		p.byTopic.Store(topic.Name, added)
-		return added
+		found, _ = p.byTopic.LoadOrStore(topic.Name, added)
 	}
 	return found.(*topicEnds)
 }
@@ -68,11 +66,6 @@ func (p *partitionEnds) refreshEnds(ctx context.Context, topics topicEndsSet) er
 	names, callTime := slices.Collect(maps.Keys(topics)), time.Now()
 	results, err := p.finder.FindPartitionEnds(ctx, names)
 	for i, result := range results {
-		if result.Generation != topics[names[i]].topic.Generation {
-			_ = p.view.RefreshTopics(ctx) // The lease would otherwise fail the client's retries until it ends.
-			err = errTopicChanged
-			continue
-		}
 		counted, updated := &topics[names[i]].counted, &countedEnds{result, callTime}
 		for current := counted.Load(); current.LogEnd <= updated.LogEnd && !counted.CompareAndSwap(current, updated); {
 			current = counted.Load()

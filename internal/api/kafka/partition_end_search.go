@@ -94,7 +94,7 @@ func (s *server) probeEndOffset(ctx context.Context, topic *topicEnds, index eve
 // raiseEndOffsets includes the records in [from, end) in ends.endOffsets. The caller holds ends.lock.
 func (s *server) raiseEndOffsets(ctx context.Context, topic service.Topic, ends *endSearch, from, end event.Offset) error {
 	return s.scanRecords(ctx, s.Backend.Resources.ClientMemory, from, end, event.Filter{Topic: topic.Name}, func(record *event.RecordView) {
-		index := topic.GetPartition(record)
+		index := record.GetPartition(topic.PartitionCount)
 		ends.endOffsets[index] = max(ends.endOffsets[index], record.Offset+1)
 	})
 }

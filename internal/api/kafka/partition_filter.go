@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -25,69 +27,46 @@ type partition struct {
 type partitionFilter struct {
 	topics   topicLookup
 	received *request
-	list     *topicList
+	deadline time.Time
 	// first and others are the admitted partitions. Most requests of producers need no map.
 	first  runKey
 	others map[runKey]bool
 	// lastTopic and lastError are the result for the topic that was named last.
 	lastTopic service.Topic
 	lastError error
-	// unknownIDError is set once list has been refreshed.
+	// unknownIDError is set once topics has been refreshed.
 	unknownIDError error
 }
 
 func (s *server) newPartitionFilter(received *request) *partitionFilter {
-	return &partitionFilter{topics: s.newTopicLookup(), received: received, list: s.topicList}
+	return &partitionFilter{topics: topicLookup{list: s.topicList}, received: received, deadline: time.Now().Add(registryTimeout)}
 }
 
-// newWriteFilter is newPartitionFilter for a request whose write depends on the topic.
-func (s *server) newWriteFilter(received *request) *partitionFilter {
-	filter := s.newPartitionFilter(received)
-	filter.topics = s.newLeaderTopicLookup()
-	return filter
-}
-
-// findTopicName refuses the ID of a deleted topic, also if another has its name.
 func (f *partitionFilter) findTopicName(ctx context.Context, id topicID) (string, error) {
-	if listed, exists := f.list.getTopicsByID()[id]; exists {
-		found, err := f.topics.findTopic(ctx, listed.Name)
-		if errors.Is(err, kerr.UnknownTopicOrPartition) {
-			return "", kerr.UnknownTopicID
-		}
-		return found.Name, err
+	if found, exists := f.topics.list.getTopicsByID()[id]; exists {
+		return found.Name, nil
 	}
 	if f.unknownIDError != nil {
 		return "", f.unknownIDError
 	}
-	f.unknownIDError = cmp.Or[error](f.list.refreshTopics(ctx), kerr.UnknownTopicID)
+	f.unknownIDError = cmp.Or[error](f.topics.list.refreshTopics(ctx), kerr.UnknownTopicID)
 	return f.findTopicName(ctx, id)
 }
 
-func (f *partitionFilter) checkTopicName(name string) error {
-	return cmp.Or(f.received.authorizationError, f.received.authorizeTopic(name), validateTopicName(name))
-}
-
 func (f *partitionFilter) admitTopic(ctx context.Context, name string) (service.Topic, error) {
-	if err := f.checkTopicName(name); err != nil {
+	if err := cmp.Or(f.received.authorizationError, f.received.authorizeTopic(name), validateTopicName(name)); err != nil {
 		return service.Topic{}, err
 	}
-	return f.topics.findTopic(ctx, name)
-}
-
-// admitBatch accepts a batch by the member's view of any age, because the leader refuses a partition that no longer exists.
-func (f *partitionFilter) admitBatch(ctx context.Context, produced producedBatch) (service.Topic, error) {
-	known, isKnown := f.topics.view.PeekTopic(produced.topic)
-	if !isKnown || known.IsDeleted || uint32(produced.partition) >= uint32(known.PartitionCount) || checkBatchBytes(known, len(produced.encoded)) != nil {
-		selected, err := f.admitPartition(ctx, produced.topic, produced.partition)
-		return selected.topic, cmp.Or(err, checkBatchBytes(selected.topic, len(produced.encoded)))
+	if f.topics.list.isCached(name) {
+		return f.topics.list.registry.GetTopic(ctx, name)
 	}
-	if err := cmp.Or(f.received.authorizationError, f.received.authorizeTopic(produced.topic)); err != nil {
-		return known, err
+	ctx, cancel := context.WithDeadline(ctx, f.deadline)
+	defer cancel()
+	found, err := f.topics.findTopic(ctx, name)
+	if errors.Is(err, problem.NotFound) {
+		err = fmt.Errorf("topic %q does not exist; create it, or let the client create topics: %w", name, kerr.UnknownTopicOrPartition)
 	}
-	if !f.addPartition(runKey{produced.topic, produced.partition}) {
-		return known, errRepeatedPartition
-	}
-	return known, nil
+	return found, err
 }
 
 func (f *partitionFilter) admitPartition(ctx context.Context, topicName string, index int32) (partition, error) {

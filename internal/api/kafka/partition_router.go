@@ -14,9 +14,8 @@ type partitionRouter[Destination any] struct {
 }
 
 type topicRoute[Destination any] struct {
-	topic   service.Topic
-	indexes []event.Partition
-	// destinations has an element for each of indexes.
+	partitions event.PartitionSet
+	// destinations has an element for each of partitions.Indexes.
 	destinations []Destination
 }
 
@@ -26,11 +25,11 @@ func (r *partitionRouter[Destination]) addPartition(added partition, destination
 	}
 	route := r.routesByTopic[added.topic.Name]
 	if route == nil {
-		route = &topicRoute[Destination]{topic: added.topic}
+		route = &topicRoute[Destination]{partitions: event.PartitionSet{Count: added.topic.PartitionCount}}
 		r.routesByTopic[added.topic.Name] = route
 	}
-	position, _ := slices.BinarySearch(route.indexes, added.index)
-	route.indexes, route.destinations = slices.Insert(route.indexes, position, added.index), slices.Insert(route.destinations, position, destination)
+	position, _ := slices.BinarySearch(route.partitions.Indexes, added.index)
+	route.partitions.Indexes, route.destinations = slices.Insert(route.partitions.Indexes, position, added.index), slices.Insert(route.destinations, position, destination)
 }
 
 // routePage ends after the record for which deliver returns false. A record can have two
@@ -39,8 +38,8 @@ func (r *partitionRouter[Destination]) routePage(page service.Page, deliver func
 	var filter event.Filter
 	wholeLog := r.routesByTopic[event.WholeLogTopic]
 	if wholeLog == nil && len(r.routesByTopic) == 1 {
-		for _, route := range r.routesByTopic {
-			filter = route.topic.GetFilter(route.indexes...)
+		for name, route := range r.routesByTopic {
+			filter = event.Filter{Topic: name, Partitions: route.partitions}
 		}
 	}
 	for record, err := range page.IterateMatches(filter) {
@@ -48,8 +47,8 @@ func (r *partitionRouter[Destination]) routePage(page service.Page, deliver func
 			return err
 		}
 		needsMore := wholeLog == nil || deliver(wholeLog.destinations[0], record)
-		if route := r.routesByTopic[record.Topic]; route != nil && route != wholeLog && record.Offset >= route.topic.FirstOffset {
-			if position, isRouted := slices.BinarySearch(route.indexes, route.topic.GetPartition(record)); isRouted {
+		if route := r.routesByTopic[record.Topic]; route != nil && route != wholeLog {
+			if position, isRouted := slices.BinarySearch(route.partitions.Indexes, record.GetPartition(route.partitions.Count)); isRouted {
 				needsMore = deliver(route.destinations[position], record) && needsMore
 			}
 		}

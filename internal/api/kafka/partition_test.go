@@ -33,9 +33,8 @@ type testPosition struct {
 	topic                 string
 	index                 int32
 	offset, highWatermark int64
-	// recordOffsets, recordValues and err are from the last response.
+	// recordOffsets and err are from the last response.
 	recordOffsets []int64
-	recordValues  []string
 	err           error
 }
 
@@ -43,14 +42,13 @@ type testPosition struct {
 func (c *testConn) fetchPartitions(maxBytes int32, positions ...*testPosition) {
 	body := &kmsg.FetchRequest{MaxBytes: 2 * maxBytes, Topics: mapSlice(positions, func(p *testPosition) kmsg.FetchRequestTopic {
 		requested := kmsg.FetchRequestTopicPartition{Partition: p.index, FetchOffset: p.offset, PartitionMaxBytes: maxBytes, HighWatermark: math.MaxInt64}
-		return kmsg.FetchRequestTopic{TopicID: hashTopicName(p.topic), Partitions: []kmsg.FetchRequestTopicPartition{requested}}
+		return kmsg.FetchRequestTopic{TopicID: getTopicID(p.topic), Partitions: []kmsg.FetchRequestTopicPartition{requested}}
 	})}
 	for i, topic := range c.roundTrip(body).(*kmsg.FetchResponse).Topics {
 		p := positions[i]
 		fetched, nextOffset := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: p.offset}, &topic.Partitions[0], kgo.DefaultDecompressor(), nil)
 		p.offset, p.highWatermark, p.err = nextOffset, fetched.HighWatermark, fetched.Err
 		p.recordOffsets = mapSlice(fetched.Records, func(record *kgo.Record) int64 { return record.Offset })
-		p.recordValues = mapSlice(fetched.Records, func(record *kgo.Record) string { return string(record.Value) })
 	}
 }
 

@@ -105,11 +105,9 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 	received.overlapBudget = lookupBudget{batchCount: len(batches)}
 	for i, produced := range body.batches {
 		pending := &pendingBatch{producedBatch: produced, omitsAnswer: body.acks == 0, quirks: c.client.quirks}
-		topic, err := produce.filter.admitBatch(ctx, produced)
+		selected, err := produce.filter.admitPartition(ctx, produced.topic, produced.partition)
+		err = cmp.Or(err, checkBatchBytes(selected.topic, len(produced.encoded)))
 		batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body), charge.refusal)
-		if topic.HasDenseOffsets && !pending.omitsAnswer {
-			pending.denseLookups = &c.denseLookups
-		}
 		// A refused batch joins its run too, so that its successors are refused.
 		if !errors.Is(err, errRepeatedPartition) {
 			pending.err = cmp.Or(pending.err, c.joinRun(pending))

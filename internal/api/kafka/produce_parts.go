@@ -130,7 +130,7 @@ func (c *connection) renewDeadline(ctx context.Context, received *request, remai
 // last part, which it leaves in produce.body. Each part has its own deadlines, as if it were a request.
 func (c *connection) receiveAcknowledgedParts(ctx context.Context, produce *pendingProduce) error {
 	recordPartArrival := func() error {
-		produce.filter.topics = c.newTopicLookup()
+		produce.filter.deadline = time.Now().Add(registryTimeout)
 		return c.recordArrival(produce.received)
 	}
 	decoder := produce.body.unreadBatches

@@ -135,7 +135,7 @@ func TestTransientFailuresKeepTheProducersIdentity(t *testing.T) {
 
 func TestUnreadableProducerEntryMakesTheClientReloadMetadata(t *testing.T) {
 	config := newConfig(servicetest.NewLog())
-	config.Store.State = logstate.NewClient(leaderlessUplink{}, "gateway-1", servicetest.GetMaxFeatureLevel)
+	config.Store.State = logstate.NewClient(leaderlessUplink{})
 	dialNewServer(t, config).sendBatch(testBatch{}, "a").expectProduceError(kerr.NotLeaderForPartition)
 }
 

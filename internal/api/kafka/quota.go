@@ -57,7 +57,7 @@ func (c *connection) waitForQuota(ctx context.Context, produce *pendingProduce) 
 	} else if err != nil {
 		charge.EventCount, charge.ByteCount = 0, 0
 	}
-	produce.filter.topics = c.newTopicLookup()
+	produce.filter.deadline = time.Now().Add(registryTimeout)
 	return charge, c.recordArrival(received)
 }
 

@@ -188,7 +188,7 @@ func TestConsumerGetsTheRequestIDUnderAHeaderThatIsSafeToForward(t *testing.T) {
 	log := servicetest.NewLog()
 	conn := dialNewServer(t, newConfig(log))
 	conn.sendBatch(testBatch{topic: "scans", producerID: -1}, "id=a").expectOffset(0)
-	requested := []kmsg.FetchRequestTopic{{TopicID: hashTopicName("scans"), Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: 1000}}}}
+	requested := []kmsg.FetchRequestTopic{{TopicID: getTopicID("scans"), Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: 1000}}}}
 	fetched := conn.roundTrip(&kmsg.FetchRequest{MaxBytes: 1000, Topics: requested}).(*kmsg.FetchResponse).Topics[0].Partitions[0].RecordBatches
 	if !strings.Contains(string(fetched), "quorlog-origin-id\x04id") {
 		t.Fatalf("the batch is %q, expected the request ID in quorlog-origin-id", fetched)

@@ -76,7 +76,6 @@ var requestLayouts = map[kmsg.Key][]layoutField{
 		stringField.through(7), newArray(stringField, int32Array).through(7),
 		newArray(stringField, newArray(stringField, int32Array)).from(8), newFixed(1).from(7),
 	},
-	kmsg.OffsetDelete: {stringField, newArray(stringField, newArray(newFixed(4)))},
 	kmsg.JoinGroup: {
 		stringField, newFixed(4), newFixed(4).from(1), stringField, stringField.from(5), stringField,
 		newArray(stringField, bytesField), stringField.from(8),

@@ -183,7 +183,7 @@ func TestOneMetadataCreatesManyTopics(t *testing.T) {
 	}
 	topics := dialNewServer(t, newConfig(servicetest.NewLog())).roundTrip(body).(*kmsg.MetadataResponse).Topics
 	for i, requested := range body.Topics {
-		if found := topics[i]; *found.Topic != *requested.Topic || found.TopicID != hashTopicName(*found.Topic) || len(found.Partitions) != service.DefaultPartitionCount {
+		if found := topics[i]; *found.Topic != *requested.Topic || found.TopicID != getTopicID(*found.Topic) || len(found.Partitions) != service.DefaultPartitionCount {
 			t.Fatalf("%s got %+v", *requested.Topic, found)
 		}
 	}

@@ -1,5 +1,5 @@
 // Package kafkaapi serves the log to Kafka clients from a service.Backend. Each partition is a view of the log,
-// with dense offsets or the log's. docs/kafka.md describes it for users.
+// with the log's offsets. docs/kafka.md describes it for users.
 package kafkaapi
 
 import (
@@ -48,8 +48,6 @@ type server struct {
 	coordinator       *kafkagroup.Coordinator
 	partitionEnds     partitionEnds
 	idleCursors       idleCursorQueue
-	denseCache        denseCache
-	denseLookups      denseLookupQueue
 	metrics           *metrics.Kafka
 	refusalLog        refusalLog
 	pauses            pauseDetector
@@ -61,7 +59,7 @@ type server struct {
 	bypassVerdicts    *lru.Cache[routingKey, bypassVerdict]
 	// storedEnds has, by kafkaproducer.Identity.IDPrefix, the StoredEnd of the last split batch that any connection has acknowledged.
 	storedEnds *lru.Cache[string, kafkastate.Sequence]
-	// comparisonMemory covers the reads of compareResends and inspectBatch. It is apart from ClientMemory, which the batches that wait for those reads can fill.
+	// comparisonMemory covers the reads of compareResends. It is apart from ClientMemory, which the batches that wait for those reads can fill.
 	comparisonMemory *budget.Budget
 	// bulkWindow makes the connections with a backlog wait, before the append path refuses them for lack of memory.
 	bulkWindow window
@@ -78,8 +76,6 @@ func newServer(config Config) *server {
 	s.Losses, s.SharedKeys = cmp.Or(s.Losses, new(LossReport)), cmp.Or(s.SharedKeys, new(SharedKeyDetector))
 	s.refusalLog.logger, s.refusalLog.byKind = config.Logger, map[[2]string]*refusalLogState{}
 	s.partitionEnds.finder, s.idleCursors = config.Backend.PartitionEndFinder, newIdleCursorQueue()
-	s.partitionEnds.view = config.Backend.TopicRegistry
-	s.denseLookups.finder, s.denseCache = config.Backend.DenseOffsetFinder, newDenseCache()
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{
 		Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned, Logger: config.Logger,
 	})

@@ -16,8 +16,6 @@ type stream struct {
 	ends                   *topicEnds
 	sentOffset, scanOffset event.Offset
 	batches                []kafkarecord.EncodedBatch
-	// dense matters only in a topic with dense offsets.
-	dense densePosition
 
 	// These fields describe the latest Fetch.
 	fetchOffset   event.Offset
@@ -55,7 +53,7 @@ func (s *stream) getNextOffset() event.Offset {
 func (s *stream) seekTo(offset event.Offset, maxBatchBytes int) (isSequential bool) {
 	isSequential = s.scanNumber > 0 && s.sentOffset <= offset && offset <= s.getNextOffset()
 	if !isSequential {
-		s.sentOffset, s.scanOffset, s.batches = offset, max(offset, s.partition.topic.GetFirstOffset(s.partition.index)), nil
+		s.sentOffset, s.scanOffset, s.batches = offset, max(offset, s.partition.topic.FirstOffset), nil
 	} else if maxBatchBytes != s.maxBatchBytes {
 		s.discardBatches()
 	}
@@ -69,7 +67,6 @@ func (s *stream) hasAnswer() bool { return len(s.batches) > 0 || s.isOutOfRange 
 
 func (s *stream) takeBatch() []byte {
 	first := s.batches[0]
-	s.dense.sent, s.dense.isSearched = event.DenseOffset(first.ClientEnd), false
 	if s.sentOffset, s.batches = first.NextOffset, s.batches[1:]; len(s.batches) == 0 {
 		s.batches = nil // An empty slice would keep the batches in memory.
 	}

@@ -11,7 +11,8 @@ import (
 
 type topicID = [16]byte
 
-func hashTopicName(name string) topicID { return xxh3.HashString128(name).Bytes() }
+// getTopicID depends only on the name, because a topic is never deleted and created again.
+func getTopicID(name string) topicID { return xxh3.HashString128(name).Bytes() }
 
 func validateTopicName(name string) error {
 	return addKafkaError(event.ValidateTopic(name), kerr.InvalidTopicException)

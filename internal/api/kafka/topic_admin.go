@@ -11,28 +11,26 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+var (
+	errTopicDeletion   = fmt.Errorf("a topic is a view of an append-only log, and cannot be deleted: %w", kerr.TopicDeletionDisabled)
+	errPartitionChange = fmt.Errorf("a topic's partition count is fixed, so that each key stays in one partition; create another topic: %w", kerr.PolicyViolation)
 )
 
 func (c *connection) serveCreateTopics(ctx context.Context, received *request, body *kmsg.CreateTopicsRequest) kmsg.Response {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	voterCount, mentionCounts := len(c.Backend.GetStatus().Voters), map[string]int{}
-	for _, requested := range body.Topics {
-		mentionCounts[requested.Topic]++
-	}
+	voterCount := len(c.Backend.GetStatus().Voters)
 	return &kmsg.CreateTopicsResponse{Topics: mapSlice(body.Topics, func(requested kmsg.CreateTopicsRequestTopic) kmsg.CreateTopicsResponseTopic {
 		result := kmsg.NewCreateTopicsResponseTopic()
 		created, err := c.checkTopicCreation(ctx, received, requested, voterCount)
-		if mentionCounts[requested.Topic] > 1 {
-			err = fmt.Errorf("the request names topic %.255q more than once: %w", requested.Topic, kerr.InvalidRequest)
-		}
 		if err == nil && !body.ValidateOnly {
-			created, err = c.createTopic(ctx, created, requested.Configs, voterCount)
+			err = c.createTopic(ctx, created)
 		}
 		result.Topic, result.ErrorCode, result.ErrorMessage = requested.Topic, received.reportError(adminErrors, err), getErrorMessage(err)
 		if err == nil {
-			result.TopicID, result.NumPartitions, result.ReplicationFactor = hashTopicName(created.Name), int32(created.PartitionCount), int16(voterCount)
+			result.TopicID, result.NumPartitions, result.ReplicationFactor = getTopicID(created.Name), int32(created.PartitionCount), int16(voterCount)
 			result.Configs = mapSlice(listTopicConfigs(created), func(current describedConfig) kmsg.CreateTopicsResponseTopicConfig {
 				return kmsg.CreateTopicsResponseTopicConfig{Name: current.name, Value: &current.value, ReadOnly: true, Source: int8(current.source)}
 			})
@@ -46,13 +44,11 @@ func (s *server) checkTopicCreation(ctx context.Context, received *request, requ
 	if requested.NumPartitions == -1 {
 		created.PartitionCount = service.DefaultPartitionCount
 	}
-	existing, err := s.newWriteFilter(received).admitTopic(ctx, created.Name)
+	existing, err := s.newPartitionFilter(received).admitTopic(ctx, created.Name)
 	switch {
 	case err == nil:
 		err = fmt.Errorf("topic %q exists, with %d partitions: %w", existing.Name, existing.PartitionCount, kerr.TopicAlreadyExists)
 	case !errors.Is(err, kerr.UnknownTopicOrPartition):
-	case s.isTopicDeleted(created.Name):
-		err = newDeletedNameError(created.Name)
 	case event.IsReservedTopic(created.Name):
 		err = fmt.Errorf("the name %q is reserved for one of Kafka's internal topics; use another: %w", created.Name, kerr.InvalidTopicException)
 	case created.PartitionCount < 1 || created.PartitionCount > event.MaxPartitionCount:
@@ -65,48 +61,53 @@ func (s *server) checkTopicCreation(ctx context.Context, received *request, requ
 		err = fmt.Errorf("the replication factor is %d, and the cluster stores each record on its %d voters; use at most that, or -1: %w",
 			requested.ReplicationFactor, voterCount, kerr.InvalidReplicationFactor)
 	default:
-		// admitTopic has asked the leader, so this member knows the level.
-		created.HasDenseOffsets = s.Store.GetFeatureLevel() >= wire.FeatureLevel4
-		if err = applyTopicConfigs(&created, requested.Configs, voterCount); err == nil {
-			err = s.checkTopicQuota(received)
+		if created.KafkaConfigs, err = encodeTopicConfigs(requested.Configs, configTarget{created.Name, voterCount}); err == nil {
+			err = s.checkTopicQuota(ctx, received)
 		}
 	}
 	return created, err
 }
 
-// createTopic gives up the default of dense offsets for a name that may have events from beyond the automatic topics.
-func (s *server) createTopic(ctx context.Context, requested service.Topic, configs []kmsg.CreateTopicsRequestTopicConfig, voterCount int) (service.Topic, error) {
-	registered, isCreated, err := s.Backend.CreateTopic(ctx, requested)
-	if errors.Is(err, problem.VersionConflict) && registered.Name == "" && requested.HasDenseOffsets {
-		requested.HasDenseOffsets = false
-		if applyTopicConfigs(&requested, configs, voterCount) != nil || requested.HasDenseOffsets {
-			return registered, addKafkaError(err, kerr.InvalidConfig)
+func (s *server) createTopic(ctx context.Context, created service.Topic) error {
+	_, isCreated, err := s.Backend.CreateTopic(ctx, created)
+	if err == nil && !isCreated || errors.Is(err, problem.VersionConflict) {
+		return kerr.TopicAlreadyExists
+	}
+	return err
+}
+
+// checkTopicQuota keeps producers' tokens from filling the registry.
+func (s *server) checkTopicQuota(ctx context.Context, received *request) error {
+	if received.grant.IsAdmin() {
+		return nil
+	}
+	err := s.topicList.refreshTopics(ctx)
+	// The list includes the whole log.
+	if topicCount := len(s.topicList.getTopicsByID()) - 1; topicCount >= event.MaxAutomaticTopics {
+		return problem.Errorf(problem.TooLarge, "%d topics exist, and from %d on only an admin token may create one", topicCount, event.MaxAutomaticTopics)
+	}
+	return err
+}
+
+func (c *connection) serveDeleteTopics(_ context.Context, received *request, body *kmsg.DeleteTopicsRequest) kmsg.Response {
+	for _, name := range body.TopicNames {
+		body.Topics = append(body.Topics, kmsg.DeleteTopicsRequestTopic{Topic: &name})
+	}
+	return &kmsg.DeleteTopicsResponse{Topics: mapSlice(body.Topics, func(requested kmsg.DeleteTopicsRequestTopic) kmsg.DeleteTopicsResponseTopic {
+		return kmsg.DeleteTopicsResponseTopic{Topic: requested.Topic, TopicID: requested.TopicID, ErrorCode: received.reportError(adminErrors, errTopicDeletion), ErrorMessage: getErrorMessage(errTopicDeletion)}
+	})}
+}
+
+// serveCreatePartitions answers INVALID_PARTITIONS only if the topic has the requested partitions, because tools take that for success.
+func (c *connection) serveCreatePartitions(ctx context.Context, received *request, body *kmsg.CreatePartitionsRequest) kmsg.Response {
+	filter := c.newPartitionFilter(received)
+	return &kmsg.CreatePartitionsResponse{Topics: mapSlice(body.Topics, func(requested kmsg.CreatePartitionsRequestTopic) kmsg.CreatePartitionsResponseTopic {
+		existing, err := filter.admitTopic(ctx, requested.Topic)
+		if err == nil && int(requested.Count) > existing.PartitionCount {
+			err = errPartitionChange
+		} else if err == nil {
+			err = fmt.Errorf("topic %q already has %d partitions: %w", existing.Name, existing.PartitionCount, kerr.InvalidPartitions)
 		}
-		registered, isCreated, err = s.Backend.CreateTopic(ctx, requested)
-	}
-	if err != nil && s.isTopicDeleted(requested.Name) {
-		err = newDeletedNameError(requested.Name)
-	} else if err == nil && !isCreated || errors.Is(err, problem.VersionConflict) {
-		err = kerr.TopicAlreadyExists
-	}
-	return registered, err
-}
-
-// isTopicDeleted does no I/O. A deletion is final, so true is never stale.
-func (s *server) isTopicDeleted(name string) bool {
-	found, _ := s.Backend.PeekTopic(name)
-	return found.IsDeleted
-}
-
-// newDeletedNameError avoids TOPIC_ALREADY_EXISTS, which tools take for success.
-func newDeletedNameError(name string) error {
-	return addKafkaError(service.NewDeletedNameError(name), kerr.PolicyViolation)
-}
-
-// checkTopicQuota keeps producers' tokens from filling the registry. It follows the lookup that has not found the new topic.
-func (s *server) checkTopicQuota(received *request) error {
-	if nameCount := s.Backend.CountTopicNames(); nameCount >= event.MaxAutomaticTopics && !received.grant.IsAdmin() {
-		return problem.Errorf(problem.TooLarge, "%d topics exist or were deleted, and from %d on only an admin token may create one", nameCount, event.MaxAutomaticTopics)
-	}
-	return nil
+		return kmsg.CreatePartitionsResponseTopic{Topic: requested.Topic, ErrorCode: received.reportError(adminErrors, err), ErrorMessage: getErrorMessage(err)}
+	})}
 }

@@ -22,7 +22,7 @@ func TestMetadataCreatesATopicOnlyIfTheClientAllowsIt(t *testing.T) {
 	conn, named := dialNewServer(t, newConfig(servicetest.NewLog())), kmsg.MetadataRequestTopic{Topic: new("new")}
 	requireCode(t, conn.describeTopic(named, false).ErrorCode, kerr.UnknownTopicOrPartition)
 	requireCode(t, conn.describeTopic(kmsg.MetadataRequestTopic{Topic: new("a b")}, true).ErrorCode, kerr.InvalidTopicException)
-	requireCode(t, conn.describeTopic(kmsg.MetadataRequestTopic{TopicID: hashTopicName("new")}, true).ErrorCode, kerr.UnknownTopicID)
+	requireCode(t, conn.describeTopic(kmsg.MetadataRequestTopic{TopicID: getTopicID("new")}, true).ErrorCode, kerr.UnknownTopicID)
 	found := conn.describeTopic(kmsg.MetadataRequestTopic{TopicID: conn.describeTopic(named, true).TopicID}, false)
 	if *found.Topic != "new" || len(found.Partitions) != service.DefaultPartitionCount || found.Partitions[5].Partition != 5 {
 		t.Errorf("the new topic's ID gives %+v", found)
@@ -31,7 +31,7 @@ func TestMetadataCreatesATopicOnlyIfTheClientAllowsIt(t *testing.T) {
 
 func TestMetadataWithoutAQuorumListsBrokersAndDeniesNoTopic(t *testing.T) {
 	config := newConfig(servicetest.NewLog())
-	config.Backend.TopicRegistry = topic.NewRegistry(logstate.NewClient(leaderlessUplink{}, "gateway-1", servicetest.GetMaxFeatureLevel), leaderlessUplink{}, nil, servicetest.GetMaxFeatureLevel)
+	config.Backend.TopicRegistry = topic.NewRegistry(logstate.NewClient(leaderlessUplink{}), leaderlessUplink{}, servicetest.GetMaxFeatureLevel)
 	conn := dialNewServer(t, config)
 	requireCode(t, conn.describeTopic(kmsg.MetadataRequestTopic{Topic: new("scans")}, true).ErrorCode, kerr.LeaderNotAvailable)
 	conn.sendBatch(testBatch{topic: "scans"}, "a").expectProduceError(kerr.NotLeaderForPartition)
@@ -54,8 +54,8 @@ func TestOnlyFranzGetsALeaderEpochThatOtherClientsWouldTrust(t *testing.T) {
 func TestMetadataHasAuthorizedOperationsOnRequest(t *testing.T) {
 	conn := dialNewServer(t, newConfig(servicetest.NewLog()))
 	response := conn.roundTrip(&kmsg.MetadataRequest{IncludeTopicAuthorizedOperations: true}).(*kmsg.MetadataResponse)
-	if operations := response.Topics[0].AuthorizedOperations; operations < 0 || operations&(1<<kmsg.ACLOperationWrite) == 0 || operations&(1<<kmsg.ACLOperationAlterConfigs) != 0 {
-		t.Errorf("the operations are %b, expected write and no change of configs", operations)
+	if operations := response.Topics[0].AuthorizedOperations; operations < 0 || operations&(1<<kmsg.ACLOperationWrite) == 0 || operations&(1<<kmsg.ACLOperationDelete) != 0 {
+		t.Errorf("the operations are %b, expected write and not delete", operations)
 	}
 	if response, _ = conn.fetchMetadata(); response.Topics[0].AuthorizedOperations != math.MinInt32 {
 		t.Errorf("the operations are %b without a request for them", response.Topics[0].AuthorizedOperations)
@@ -85,17 +85,5 @@ func TestCreateTopics(t *testing.T) {
 		if found := conn.describeTopic(kmsg.MetadataRequestTopic{Topic: &test.name}, false); len(found.Partitions) != test.expectedCount {
 			t.Fatalf("%+v: the topic has %d partitions", test, len(found.Partitions))
 		}
-	}
-}
-
-func TestCreateTopicsRefusesARepeatedName(t *testing.T) {
-	conn := dialNewServer(t, newConfig(servicetest.NewLog()))
-	body := &kmsg.CreateTopicsRequest{Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "a", NumPartitions: 1}, {Topic: "b", NumPartitions: 1}, {Topic: "a", NumPartitions: 2}}}
-	results := conn.roundTrip(body).(*kmsg.CreateTopicsResponse).Topics
-	for index, expected := range []*kerr.Error{kerr.InvalidRequest, nil, kerr.InvalidRequest} {
-		requireCode(t, results[index].ErrorCode, expected)
-	}
-	if found := conn.describeTopic(kmsg.MetadataRequestTopic{Topic: new("a")}, false); len(found.Partitions) > 0 {
-		t.Errorf("the repeated topic has %d partitions", len(found.Partitions))
 	}
 }

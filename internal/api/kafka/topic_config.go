@@ -19,9 +19,6 @@ import (
 
 const (
 	maxMessageBytesConfig = "max.message.bytes"
-	cleanupPolicyConfig   = "cleanup.policy"
-	// denseOffsetsConfig is service.Topic.HasDenseOffsets, and no line of its own.
-	denseOffsetsConfig = "quorlog.dense.offsets"
 	// minUnlimitedMilliseconds is 100 years.
 	minUnlimitedMilliseconds = 100 * 365 * 24 * 3600 * 1000
 	// changelogSuffix ends the names of the topics that back the stores of Kafka Streams.
@@ -44,13 +41,12 @@ type configRule struct {
 var maxLong = strconv.Itoa(math.MaxInt64)
 
 var topicConfigRules = []configRule{
-	// Kafka promises no time by which it compacts. See getDefaultValue.
-	{cleanupPolicyConfig, "compact", kmsg.ConfigTypeList, acceptValues("compact", "delete", "compact,delete", "delete,compact")},
+	// Kafka promises no time by which it compacts, and tools take `compact` to mean that offsets have gaps.
+	{"cleanup.policy", "compact", kmsg.ConfigTypeList, acceptValues("compact", "delete", "compact,delete", "delete,compact")},
 	{"compression.type", "uncompressed", kmsg.ConfigTypeString, acceptValues("uncompressed", "producer")},
 	{maxMessageBytesConfig, strconv.Itoa(event.MaxAppendBytes), kmsg.ConfigTypeInt, acceptRange(0, event.MaxAppendBytes)},
 	{"message.timestamp.type", "CreateTime", kmsg.ConfigTypeString, acceptValues("CreateTime")},
 	{"min.insync.replicas", "1", kmsg.ConfigTypeInt, checkMinReplicas},
-	{denseOffsetsConfig, "false", kmsg.ConfigTypeBoolean, acceptValues("true", "false")},
 	{"retention.bytes", "-1", kmsg.ConfigTypeLong, acceptValues("-1", maxLong)},
 	{"retention.ms", "-1", kmsg.ConfigTypeLong, checkRetention},
 	{"unclean.leader.election.enable", "false", kmsg.ConfigTypeBoolean, acceptValues("false")},
@@ -67,17 +63,6 @@ var topicConfigRules = []configRule{
 	{"min.compaction.lag.ms", maxLong, kmsg.ConfigTypeLong, acceptRange(0, math.MaxInt64)},
 	{"segment.bytes", "1073741824", kmsg.ConfigTypeInt, acceptRange(1, math.MaxInt32)},
 	{"segment.ms", maxLong, kmsg.ConfigTypeLong, acceptRange(1, math.MaxInt64)},
-}
-
-// getDefaultValue has `compact` only for a topic with the log's offsets, because tools take it to mean that offsets have gaps.
-func (r configRule) getDefaultValue(topic service.Topic) string {
-	switch {
-	case topic.HasDenseOffsets && r.name == cleanupPolicyConfig:
-		return "delete"
-	case r.name == denseOffsetsConfig:
-		return strconv.FormatBool(topic.HasDenseOffsets)
-	}
-	return r.defaultValue
 }
 
 func acceptValues(accepted ...string) func(string, configTarget) string {
@@ -124,33 +109,29 @@ func checkRetention(value string, target configTarget) string {
 	return "all topics share one log, which removes no topic's records by their age, so use -1"
 }
 
-// applyTopicConfigs sets created.KafkaConfigs, and may replace the default in its HasDenseOffsets. Its errors wrap kerr.InvalidConfig.
-func applyTopicConfigs(created *service.Topic, configs []kmsg.CreateTopicsRequestTopicConfig, voterCount int) error {
+// encodeTopicConfigs returns service.Topic.KafkaConfigs. Its errors wrap kerr.InvalidConfig.
+func encodeTopicConfigs(configs []kmsg.CreateTopicsRequestTopicConfig, target configTarget) (string, error) {
 	const maxValueBytes = 32
 	values := map[string]string{}
 	for _, config := range configs {
 		index := slices.IndexFunc(topicConfigRules, func(rule configRule) bool { return rule.name == config.Name })
 		if index < 0 {
-			return fmt.Errorf("quorlog does not implement the topic config %.100q; omit it: %w", config.Name, kerr.InvalidConfig)
+			return "", fmt.Errorf("quorlog does not implement the topic config %.100q; omit it: %w", config.Name, kerr.InvalidConfig)
 		} else if config.Value == nil || len(*config.Value) > maxValueBytes {
-			return fmt.Errorf("the value of %s is null or exceeds %d bytes: %w", config.Name, maxValueBytes, kerr.InvalidConfig)
+			return "", fmt.Errorf("the value of %s is null or exceeds %d bytes: %w", config.Name, maxValueBytes, kerr.InvalidConfig)
 		}
 		values[config.Name] = strings.TrimSpace(*config.Value)
-		if remedy := topicConfigRules[index].checkValue(values[config.Name], configTarget{created.Name, voterCount}); remedy != "" {
-			return fmt.Errorf("quorlog cannot honour %s=%q; %s, or omit the config: %w", config.Name, *config.Value, remedy, kerr.InvalidConfig)
+		if remedy := topicConfigRules[index].checkValue(values[config.Name], target); remedy != "" {
+			return "", fmt.Errorf("quorlog cannot honour %s=%q; %s, or omit the config: %w", config.Name, *config.Value, remedy, kerr.InvalidConfig)
 		}
-	}
-	if value, isSet := values[denseOffsetsConfig]; isSet {
-		created.HasDenseOffsets = value == "true"
 	}
 	var encoded strings.Builder
 	for _, rule := range topicConfigRules {
-		if value, isSet := values[rule.name]; isSet && value != rule.getDefaultValue(*created) {
+		if value, isSet := values[rule.name]; isSet && value != rule.defaultValue {
 			fmt.Fprintf(&encoded, "%s=%s\n", rule.name, value)
 		}
 	}
-	created.KafkaConfigs = encoded.String()
-	return nil
+	return encoded.String(), nil
 }
 
 func findTopicConfig(topic service.Topic, name string) (value string, isSet bool) {
@@ -167,7 +148,7 @@ func listTopicConfigs(topic service.Topic) []describedConfig {
 		if value, isSet := findTopicConfig(topic, rule.name); isSet {
 			return describedConfig{rule.name, value, rule.valueType, kmsg.ConfigSourceDynamicTopicConfig}
 		}
-		return describedConfig{rule.name, rule.getDefaultValue(topic), rule.valueType, kmsg.ConfigSourceDefaultConfig}
+		return describedConfig{rule.name, rule.defaultValue, rule.valueType, kmsg.ConfigSourceDefaultConfig}
 	})
 }
 

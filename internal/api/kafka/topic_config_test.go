@@ -76,9 +76,9 @@ func TestCreateTopicsRefusesReplicasThatDoNotExist(t *testing.T) {
 }
 
 func TestCreatePartitionsSaysAlreadyDoneOnlyIfItIs(t *testing.T) {
-	body := &kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "scans", Count: 3}, {Topic: "payments", Count: 4}, {Topic: "a", Count: 1}, {Topic: event.WholeLogTopic, Count: 2}}}
+	body := &kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "scans", Count: 3}, {Topic: "payments", Count: 4}, {Topic: "a", Count: 1}}}
 	results := dialNewServer(t, newConfig(servicetest.NewLog())).roundTrip(body).(*kmsg.CreatePartitionsResponse).Topics
-	for i, expected := range []*kerr.Error{kerr.InvalidPartitions, nil, kerr.UnknownTopicOrPartition, kerr.PolicyViolation} {
+	for i, expected := range []*kerr.Error{kerr.InvalidPartitions, kerr.PolicyViolation, kerr.UnknownTopicOrPartition} {
 		requireCode(t, results[i].ErrorCode, expected)
 	}
 }

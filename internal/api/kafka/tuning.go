@@ -28,6 +28,8 @@ const (
 	// registryTimeout bounds a request's lookups of topics. A gateway without a quorum must still
 	// answer Metadata in time, because that answer moves its clients.
 	registryTimeout = time.Second
+	// maxSingleTopicLookups is the number of a request's unlisted topics at which it loads the list of all topics.
+	maxSingleTopicLookups = 8
 	// maxConcurrentCalls bounds the calls to the leader that one request has in flight.
 	maxConcurrentCalls = 64
 )
@@ -47,10 +49,6 @@ const (
 	maxOverlapRounds = 16
 	// comparisonMemoryDivisor gives the limit of server.comparisonMemory from that of ClientMemory.
 	comparisonMemoryDivisor = 4
-	// maxDenseLookupCalls bounds a gateway's concurrent calls for the dense offsets of stored batches. Further batches share the next call.
-	maxDenseLookupCalls = 2
-	// denseLookupTimeout bounds how long the answer to stored batches waits for those offsets. It outlasts an election.
-	denseLookupTimeout = 8 * time.Second
 	// maxResendGapEvents is the distance up to which the originals of two resent records share a read.
 	// It is about two of the log's batches at peak load.
 	maxResendGapEvents = 256
@@ -72,11 +70,6 @@ const (
 	// streamActivityTimeout is how long scans serve a partition after its last Fetch. Java and librdkafka
 	// omit a partition from their requests while they have records of it.
 	streamActivityTimeout = 5 * time.Second
-
-	// minDenseJumpEvents is the distance to a partition's next record from which a search replaces the scan.
-	minDenseJumpEvents = 4 * replayPageEvents
-	// maxCachedDenseNodes bounds denseCache.children, whose entries take about 300 bytes.
-	maxCachedDenseNodes = 8192
 
 	// endWindowEvents is about one second of peak load. See getMinEndOffset.
 	endWindowEvents = 1 << 16

@@ -24,7 +24,6 @@ var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
 	clientproto.KindStartWriter:    auth.ScopeAppend,
 	clientproto.KindDeleteWriter:   auth.ScopeAppend,
 	clientproto.KindListWriters:    auth.ScopeAppend,
-	clientproto.KindReadAudit:      auth.ScopeAudit,
 	clientproto.KindGetTopic:       auth.ScopeAny,
 	clientproto.KindListTopics:     auth.ScopeAny,
 	clientproto.KindListSettings:   auth.ScopeAny,

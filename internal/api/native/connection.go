@@ -111,8 +111,8 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	switch request.Kind {
 	case clientproto.KindRead, clientproto.KindTail, clientproto.KindFind, clientproto.KindElections, clientproto.KindTransfer, clientproto.KindAttest,
 		clientproto.KindClusterCommand, clientproto.KindTrim, clientproto.KindAssignVoter, clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics,
-		clientproto.KindDeleteTopic, clientproto.KindAddPartitions, clientproto.KindStartWriter, clientproto.KindDeleteWriter, clientproto.KindListWriters,
-		clientproto.KindListSettings, clientproto.KindSetSetting, clientproto.KindReadAudit,
+		clientproto.KindStartWriter, clientproto.KindDeleteWriter, clientproto.KindListWriters,
+		clientproto.KindListSettings, clientproto.KindSetSetting,
 		clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		if c.queries == nil {
 			c.queries = newQueryRunner(c)

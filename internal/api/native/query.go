@@ -65,14 +65,12 @@ func (r *queryRunner) startQuery(request clientproto.Request) {
 		serve = r.serveClusterCommand
 	case clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		group, serve = &r.finds, r.serveCursorRequest
-	case clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics, clientproto.KindDeleteTopic, clientproto.KindAddPartitions:
+	case clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics:
 		group, serve = &r.finds, r.serveTopicRequest
 	case clientproto.KindListSettings, clientproto.KindSetSetting:
 		group, serve = &r.finds, r.serveSettingRequest
 	case clientproto.KindStartWriter, clientproto.KindDeleteWriter, clientproto.KindListWriters:
 		group, serve = &r.finds, r.serveWriterRequest
-	case clientproto.KindReadAudit:
-		group, serve = &r.finds, r.serveAuditPage
 	case clientproto.KindFind:
 		group, serve = &r.finds, r.serveFind
 	}
@@ -108,7 +106,7 @@ func (r *queryRunner) serveAttestation(request *clientproto.Request) error {
 	if err := r.conn.Grant().AuthorizeAttestation(); err != nil {
 		return err
 	}
-	if err := r.server.backend.Attest(r.ctx, request.Attestation); err != nil {
+	if err := r.server.backend.Attest(request.Attestation); err != nil {
 		return problem.Convert(err, problem.InvalidRequest)
 	}
 	r.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: request.ID})

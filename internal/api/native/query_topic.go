@@ -15,10 +15,6 @@ func (r *queryRunner) serveTopicRequest(request *clientproto.Request) (err error
 		document, _, err = topics.CreateTopic(ctx, *request.Topic)
 	case clientproto.KindGetTopic:
 		document, err = topics.GetTopic(ctx, request.Topic.Name)
-	case clientproto.KindDeleteTopic:
-		document, err = topics.DeleteTopic(ctx, request.Topic.Name)
-	case clientproto.KindAddPartitions:
-		document, err = topics.AddPartitions(ctx, request.Topic.Name, request.Topic.PartitionCount)
 	case clientproto.KindListTopics:
 		document, err = topics.ListTopics(ctx)
 	}

@@ -17,8 +17,6 @@ const (
 	ScopeRead Scope = "read"
 	// ScopeMonitor adds the names of the busiest tokens and topics to what every token may read, such as status and metrics.
 	ScopeMonitor Scope = "monitor"
-	// ScopeAudit covers reading the audit trail.
-	ScopeAudit Scope = "audit"
 	// ScopeAdmin includes every other scope. A request that declares no scope needs it.
 	ScopeAdmin Scope = "admin"
 	// ScopeKeyHolder is ScopeAny and attestations, without the need for a list of revoked tokens. Only
@@ -37,8 +35,8 @@ const (
 // ParseScopes validates and sorts the scopes of a new token.
 func ParseScopes(names []string) (scopes []Scope, err error) {
 	for _, name := range names {
-		if !slices.Contains([]Scope{ScopeAppend, ScopeRead, ScopeMonitor, ScopeAudit, ScopeAdmin}, Scope(name)) {
-			return nil, fmt.Errorf("scope is %q; use append, read, monitor, audit or admin", name)
+		if !slices.Contains([]Scope{ScopeAppend, ScopeRead, ScopeMonitor, ScopeAdmin}, Scope(name)) {
+			return nil, fmt.Errorf("scope is %q; use append, read, monitor or admin", name)
 		}
 		scopes = append(scopes, Scope(name))
 	}

@@ -46,8 +46,6 @@ type StateWrite struct {
 	Value []byte
 	// Condition may name any key.
 	Condition StateCondition
-	// Audit may be nil. It needs feature level 4.
-	Audit *AuditNote
 }
 
 // ControlRecord is a StateWrite in the log. It takes no offset.
@@ -56,38 +54,19 @@ type ControlRecord struct {
 	StateWrite
 }
 
-// The flags of an encoded ControlRecord.
-const (
-	recordHasValue uint8 = 1 << iota
-	recordHasAuditNote
-)
-
 // Size returns an upper bound on the length of the encoded record.
-func (r ControlRecord) Size() int {
-	byteCount := len(r.Key) + len(r.Value) + len(r.Condition.Key) + 48
-	if r.Audit != nil {
-		byteCount += r.Audit.Size()
-	}
-	return byteCount
-}
+func (r ControlRecord) Size() int { return len(r.Key) + len(r.Value) + len(r.Condition.Key) + 48 }
 
 // Encode writes:
 //
-//	ticket | key bytes | condition key bytes | condition version uvarint | flags u8 | [value bytes] | [AuditNote]
+//	ticket | key bytes | condition key bytes | condition version uvarint | has value bool | [value bytes]
 func (r ControlRecord) Encode(encoder *wire.Encoder) {
 	r.Ticket.Encode(encoder)
 	encoder.PutString(r.Key)
 	encoder.PutString(r.Condition.Key)
 	encoder.PutUvarint(uint64(r.Condition.Version))
-	flagsIndex := len(encoder.Buffer)
-	encoder.PutUint8(0)
-	if r.Value != nil {
-		encoder.Buffer[flagsIndex] |= recordHasValue
+	if encoder.PutBool(r.Value != nil); r.Value != nil {
 		encoder.PutBytes(r.Value)
-	}
-	if r.Audit != nil {
-		encoder.Buffer[flagsIndex] |= recordHasAuditNote
-		r.Audit.Encode(encoder)
 	}
 }
 
@@ -96,15 +75,8 @@ func DecodeControlRecord(decoder *wire.Decoder) ControlRecord {
 	record := ControlRecord{Ticket: DecodeIdempotencyToken(decoder)}
 	record.Key = decoder.ReadString()
 	record.Condition = StateCondition{Key: decoder.ReadString(), Version: Index(decoder.ReadUvarint())}
-	flags := decoder.ReadUint8()
-	if flags > recordHasValue|recordHasAuditNote {
-		decoder.Failf("a control record has the flags %#x", flags)
-	}
-	if flags&recordHasValue != 0 {
+	if decoder.ReadBool() {
 		record.Value = decoder.ReadBytes()
-	}
-	if flags&recordHasAuditNote != 0 {
-		record.Audit = DecodeAuditNote(decoder)
 	}
 	return record
 }

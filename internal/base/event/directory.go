@@ -47,20 +47,17 @@ func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch,
 	}
 	listsKeys = listsKeys && len(e.keys.encoded) <= payloadBytes/keyHashesDivisor
 	encoder, changes := wire.Encoder{Buffer: header}, draft.StateChanges.encoder.Buffer
-	if topicList := e.topics.encodeTopicList(); len(topicList) > 0 || writerRunsLength > 0 || draft.LatestTime != 0 || listsKeys || len(changes) > 0 || draft.TopicChangeIndex != 0 {
+	if topicList := e.topics.encodeTopicList(); len(topicList) > 0 || writerRunsLength > 0 || draft.LatestTime != 0 || listsKeys || len(changes) > 0 {
 		encoder.PutBytes(topicList)
 		finishDirectoryEntry(&encoder, 0, writerRunsLength, 0)
 	}
 	const maxEntryOverheadBytes = 16
-	freeBytes := MaxBatchBytes - len(encoder.Buffer) - len(e.entries.Buffer) - writerRunsLength - payloadBytes - maxEntryOverheadBytes - latestTimeEntryBytes - maxTopicChangeEntryBytes
+	freeBytes := MaxBatchBytes - len(encoder.Buffer) - len(e.entries.Buffer) - writerRunsLength - payloadBytes - maxEntryOverheadBytes - latestTimeEntryBytes
 	if listsKeys {
 		freeBytes -= len(e.keys.encoded) + maxEntryOverheadBytes
 	}
 	if len(changes) > 0 {
 		freeBytes -= len(changes) + maxEntryOverheadBytes
-	}
-	if draft.DenseEntry.Len() > 0 {
-		freeBytes -= draft.DenseEntry.Len() + maxEntryOverheadBytes
 	}
 	if summary := e.topics.encodeSummary(); len(summary) > 0 && len(summary) <= freeBytes {
 		encoder.PutBytes(summary)
@@ -76,13 +73,6 @@ func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch,
 	if len(changes) > 0 {
 		encoder.PutBytes(changes)
 		finishDirectoryEntry(&encoder, 0, 0, stateChangesKind)
-	}
-	if draft.TopicChangeIndex != 0 {
-		encodeTopicChangeEntry(&encoder, draft.TopicChangeIndex)
-	}
-	if draft.DenseEntry.Len() > 0 {
-		encoder.PutBytes(draft.DenseEntry.encoder.Buffer)
-		finishDirectoryEntry(&encoder, 0, 0, denseEntryKind)
 	}
 	return append(encoder.Buffer, e.entries.Buffer...)
 }

@@ -15,8 +15,8 @@ const MaxAutomaticTopics = 1000
 //	as its request ID  topic bytes...   the distinct topics, which voters register without decoding events
 //	as its payload     (append count uvarint | writer bytes)...   compressed with the other payloads
 //
-// Its content hash is 0. partition_summary.go, latest_time.go, key_hashes.go, state_changes.go and dense_entry.go
-// have the entries that may follow it, and padding.go those between appends.
+// Its content hash is 0. partition_summary.go, latest_time.go, key_hashes.go and state_changes.go have the entries
+// that may follow it, and padding.go those between appends.
 
 // getExtension returns the zero value if the batch has no extension.
 func (b Batch) getExtension() DirectoryEntry {

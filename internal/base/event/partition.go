@@ -5,8 +5,6 @@ import (
 	"math"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // Partition numbers the parts of a topic from 0.
@@ -62,32 +60,4 @@ func hashMurmur2(key []byte) uint32 {
 	}
 	hash = (hash ^ hash>>13) * multiplier
 	return hash ^ hash>>15
-}
-
-// VisitPartitions calls visit in order for the events of a valid append, with their index in it, each time for count events that
-// have one Record.GetPartitionHash. It first calls selectTopic for each run of a topic, and omits the events for which that is false.
-func (a *Append) VisitPartitions(selectTopic func(topic string) bool, visit func(partitionHash uint32, index, count int)) {
-	var view RecordView
-	view.RequestID = a.RequestID
-	events, runs := wire.NewDecoder(a.Payload), wire.NewDecoder(a.Payload)
-	for range a.EventCount {
-		view.scanEvent(runs)
-	}
-	// scannedCount is the number of events that precede the position of events.
-	for end, scannedCount := 0, 0; end < a.EventCount && runs.Len() > 0; {
-		run, start := decodeTopicRun(runs), end
-		switch end += run.eventCount; {
-		case !selectTopic(run.topic):
-		case !run.partition.IsZero():
-			visit(uint32(run.partition.Index()), start, run.eventCount)
-		case a.EventCount == 1:
-			visit(view.GetPartitionHash(), 0, 1)
-		default:
-			for ; scannedCount < end; scannedCount++ {
-				if view.scanEvent(events); scannedCount >= start {
-					visit(view.GetPartitionHash(), scannedCount, 1)
-				}
-			}
-		}
-	}
 }

@@ -48,9 +48,6 @@ func (c *StateChanges) AddCursorMove(move CursorMove) {
 	c.encoder.PutUvarint(uint64(move.To))
 }
 
-// Len returns the length of the entry's content.
-func (c *StateChanges) Len() int { return len(c.encoder.Buffer) }
-
 // DecodeStateChanges appends the batch's changes in log order. Their strings alias the batch, and no move has From.
 func (b Batch) DecodeStateChanges(versions []VersionChange, moves []CursorMove) ([]VersionChange, []CursorMove, error) {
 	encoded, _ := b.findEntry(stateChangesKind)

@@ -25,10 +25,6 @@ type UnencodedBatch struct {
 	Appends []Append
 	// StateChanges are those of Appends.
 	StateChanges StateChanges
-	// TopicChangeIndex, unless 0, is the batch with the latest change of a topic. It needs Appends and feature level 4.
-	TopicChangeIndex Index
-	// DenseEntry has the nodes of Appends.
-	DenseEntry DenseEntry
 	// ControlRecords are an alternative to Appends, with the same bound.
 	ControlRecords []ControlRecord
 	// FindPartitionCount, unless nil, gives the batch a partition summary, key hashes if it is large, and paddings. It returns
@@ -60,7 +56,7 @@ func BuildBatch(previous LogPosition, term Term, commitIndex Index, timestamp Ti
 // so consecutive drafts can be encoded in parallel. Payloads that codec does not shrink are
 // stored uncompressed.
 func (d *UnencodedBatch) Encode(codec Codec) DetachedBatch {
-	maxLength, payloadBytes, eventCount := BatchHeaderBytes+len(d.StateChanges.encoder.Buffer)+d.DenseEntry.Len(), 0, 0
+	maxLength, payloadBytes, eventCount := BatchHeaderBytes+len(d.StateChanges.encoder.Buffer), 0, 0
 	for i := range d.Appends {
 		maxLength += d.Appends[i].Size()
 		payloadBytes += len(d.Appends[i].Payload)

@@ -4,6 +4,7 @@ package problem
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -47,11 +48,8 @@ func (c Code) Error() string { return string(c) }
 type Error struct {
 	Code   Code
 	Detail string
-	// RetryDelay, unless 0, is how long the client should wait after Overloaded or QuotaExceeded. Encode omits it and the fields below.
+	// RetryDelay, unless 0, is how long the client should wait after Overloaded or QuotaExceeded. Encode omits it.
 	RetryDelay time.Duration
-	Variant    Variant
-	// StartOffset and KeyVersion are 0 unless Variant is VariantBeforeStart.
-	StartOffset, KeyVersion uint64
 }
 
 // Errorf returns an Error with a formatted detail.
@@ -63,6 +61,20 @@ func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
 
 // Unwrap returns the code.
 func (e *Error) Unwrap() error { return e.Code }
+
+// archiveFailurePrefix begins a Detail. Clients match it, so it is part of the protocol.
+const archiveFailurePrefix = "this member cannot obtain the events from the archive ("
+
+// NewArchiveFailure returns the Lagging error which states that the events are archived, and that reading them there failed with cause.
+func NewArchiveFailure(cause string) error {
+	return Errorf(Lagging, "%s%s); retry, or use another member", archiveFailurePrefix, cause)
+}
+
+// IsArchiveFailure reports whether err came from NewArchiveFailure, also in another process.
+func IsArchiveFailure(err error) bool {
+	converted, ok := errors.AsType[*Error](err)
+	return ok && converted.Code == Lagging && strings.HasPrefix(converted.Detail, archiveFailurePrefix)
+}
 
 // Convert returns the Error in err's chain, or err's text under defaultCode.
 // Append paths must pass OutcomeUnknown as defaultCode.

@@ -41,10 +41,6 @@ type CursorWrite struct {
 	ExpectedVersion *event.Index
 	// RequiresNoConsumers makes a deletion with ExpectedVersion also conflict while the cursor's Kafka group may have consumers.
 	RequiresNoConsumers bool
-	// IsAudited records the write in the audit trail even if it looks like an ordinary save.
-	IsAudited bool
-	// IsGroupProgress marks an ordinary save for the consumers of a Kafka group, whatever its direction and token. Clients cannot set it.
-	IsGroupProgress bool
 	// Fence is a condition on another key of the replicated state, such as a consumer group's
 	// generation. It applies only if ExpectedVersion is nil. Clients cannot set it.
 	Fence event.StateCondition

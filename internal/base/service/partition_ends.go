@@ -18,17 +18,15 @@ type PartitionEnd struct {
 // TopicEnds describes a topic's partitions in the log that ends at LogEnd.
 type TopicEnds struct {
 	LogStart, LogEnd event.Offset
-	// Generation is that of the Topic, which may be deleted.
-	Generation uint64
-	// CountedFrom never falls within a generation. It is 0 if all events of the topic are counted, and LogEnd below feature level 4.
+	// CountedFrom never falls. It is 0 if all events of the topic are counted, and LogEnd below feature level 4.
 	CountedFrom event.Offset
 	// Partitions is empty if no event is counted, and otherwise has all partitions.
 	Partitions []PartitionEnd
 }
 
-// GetPartition returns the zero value for an index that the topic does not have.
+// GetPartition takes an index that the topic has.
 func (t TopicEnds) GetPartition(index event.Partition) PartitionEnd {
-	if int(index) >= len(t.Partitions) {
+	if len(t.Partitions) == 0 {
 		return PartitionEnd{}
 	}
 	return t.Partitions[index]

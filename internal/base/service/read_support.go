@@ -18,8 +18,8 @@ type BatchTime struct {
 type ReadSupport struct {
 	// KeyIndex is nil if reads by key must scan the log.
 	KeyIndex KeyIndex
-	// Topics is nil if no topic is ever deleted, and reads of a topic must scan the log before its first event too.
-	Topics TopicView
+	// Topics is nil if reads of a topic must scan the log before its first event too.
+	Topics TopicRegistry
 	// Versions is nil if a read of a key's newest event must search all its events, even in a versioned topic.
 	Versions ConditionStore
 	// AdvanceLogTime, unless nil, commits a batch without events, which gives an idle log a current timestamp.

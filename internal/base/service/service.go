@@ -23,9 +23,7 @@ type Backend struct {
 	TopicRegistry
 	ConditionStore
 	SettingStore
-	AuditReader
 	PartitionEndFinder
-	DenseOffsetFinder
 	Inspector
 	ElectionReporter
 	ReplicaReporter
@@ -118,5 +116,5 @@ const AttestNotRestored Attestation = "not_restored"
 
 // Recoverer accepts attestations. Members other than waiting voters return problem.InvalidRequest.
 type Recoverer interface {
-	Attest(ctx context.Context, attestation Attestation) error
+	Attest(attestation Attestation) error
 }

@@ -1,9 +1,6 @@
 package service
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
@@ -70,12 +67,6 @@ type Status struct {
 	IsReady bool `json:"ready"`
 	// IsDraining is true from a member's SIGTERM until it exits. It then serves, and is not ready.
 	IsDraining bool `json:"draining,omitempty"`
-	// IsSlow is true on a gateway that is not ready because it is much slower than its peers.
-	IsSlow bool `json:"slow,omitempty"`
-	// IsDamaged is true on a voter that knows of damage in its log.
-	IsDamaged bool `json:"damaged,omitempty"`
-	// IsReduced is true if the member cannot check the token for revocation, and has set only Name, Role, State, WaitingFor and Warnings.
-	IsReduced bool `json:"reduced,omitempty"`
 	// ClusterID is empty until the member knows it.
 	ClusterID string `json:"cluster_id"`
 	// AllowsUnpinnedReads is as in HistoryGuard. Only the native API reports it, because its clients apply the guard.
@@ -173,14 +164,11 @@ type AppendCounts struct {
 	PendingCount uint64 `json:"pending_count"`
 }
 
-// ReducedStatusWarning explains Status.IsReduced.
+// ReducedStatusWarning marks a Status that has only Name, Role, State and WaitingFor.
 const ReducedStatusWarning = "this member has reached no voter with data and cannot check the token for revocation, so only name, role, state and waiting_for are set; run `quorlog status` with the admin directory for the rest"
 
-// HasDamage is IsDamaged, also for a voter of v0.3.0, which states damage only in a warning.
-func (s *Status) HasDamage() bool {
-	return s.IsDamaged || s.MaxFeatureLevel < wire.FeatureLevel4 &&
-		slices.ContainsFunc(s.Warnings, func(warning string) bool { return strings.Contains(warning, "are damaged") })
-}
+// DamageWarningPart occurs in Status.Warnings of a voter that knows of damage in its log, in every release.
+const DamageWarningPart = "are damaged"
 
 // WarmUpWarning is in Status.Warnings after a voter starts, and while it rebuilds its index or completes it after a catch-up.
 const WarmUpWarning = "this voter is prefaulting its heap, or loading or rebuilding its request ID index; wait until it is ready before you stop another"

@@ -54,7 +54,7 @@ func (r *Replica) SetSlowVoters(isSlow [MaxVoters]bool) {
 // is NoVoter. It returns false if this voter does not lead, or if no such voter could take over.
 func (r *Replica) StartTransfer(now clock.Instant, successor VoterID) bool {
 	r.advanceTime(now)
-	if !r.CanStartTransfer(successor) {
+	if r.leading == nil || r.countPeers(r.canSucceed) == 0 || successor != NoVoter && !r.canSucceed(successor) {
 		return false
 	}
 	t := &r.leading.transfer
@@ -64,11 +64,6 @@ func (r *Replica) StartTransfer(now clock.Instant, successor VoterID) bool {
 	}
 	r.finishTransfer()
 	return true
-}
-
-// CanStartTransfer returns what StartTransfer would.
-func (r *Replica) CanStartTransfer(successor VoterID) bool {
-	return r.leading != nil && r.countPeers(r.canSucceed) > 0 && (successor == NoVoter || r.canSucceed(successor))
 }
 
 func (r *Replica) canSucceed(id VoterID) bool {

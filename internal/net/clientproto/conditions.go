@@ -35,16 +35,13 @@ func (r *Request) CheckVersionSupport(version wire.Version) error {
 	if version >= wire.Version4 {
 		return nil
 	}
-	if r.Kind == KindDeleteTopic || r.Kind == KindAddPartitions {
-		return problem.Errorf(problem.InvalidRequest, "a change of a topic needs feature level 4, and the member has wire version %d; upgrade the members that `quorlog status` names", version)
-	}
-	if r.Kind == KindAppend && r.Append.IsConditional() || r.Read.IsLast || r.Topic != nil && (r.Topic.IsVersioned || r.Topic.HasDenseOffsets) || r.Kind >= KindStartWriter && r.Kind <= KindListWriters {
-		return problem.Errorf(problem.InvalidRequest, "conditions, writers, versioned topics, dense offsets and reads of a key's last event need wire version %d, and the member has %d; "+
+	if r.Kind == KindAppend && r.Append.IsConditional() || r.Read.IsLast || r.Topic != nil && r.Topic.IsVersioned || r.Kind >= KindStartWriter && r.Kind <= KindListWriters {
+		return problem.Errorf(problem.InvalidRequest, "conditions, writers, versioned topics and reads of a key's last event need wire version %d, and the member has %d; "+
 			"upgrade the members that `quorlog status` names", wire.Version4, version)
 	}
 	switch r.Kind {
-	case KindAssignVoter, KindListSettings, KindSetSetting, KindTrim, KindReadAudit:
-		return problem.Errorf(problem.InvalidRequest, "assignments of voters, settings, trims and the audit trail need wire version %d, and the member has %d; "+
+	case KindAssignVoter, KindListSettings, KindSetSetting, KindTrim:
+		return problem.Errorf(problem.InvalidRequest, "assignments of voters, settings and trims need wire version %d, and the member has %d; "+
 			"upgrade the members that `quorlog status` names", wire.Version4, version)
 	}
 	return nil

@@ -6,18 +6,12 @@ import (
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
-// The options of a cursor's write, of which it has at most one.
-const (
-	optionRequiresNoConsumers uint8 = iota
-	optionOwner
-	// optionAudit needs wire version 4.
-	optionAudit
-)
-
 // encodeCursorWrite writes:
 //
 //	name bytes | next offset uvarint | is deletion bool | event.IdempotencyToken |
-//	has expected version bool | [expected version uvarint] | [option u8 | for optionOwner: owner bytes]
+//	has expected version bool | [expected version uvarint] | [true bool | owner bytes] or [false bool]
+//
+// The final false is RequiresNoConsumers.
 func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
 	encoder.PutString(write.Name)
 	encoder.PutUvarint(uint64(write.NextOffset))
@@ -26,14 +20,11 @@ func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
 	if encoder.PutBool(write.ExpectedVersion != nil); write.ExpectedVersion != nil {
 		encoder.PutUvarint(uint64(*write.ExpectedVersion))
 	}
-	switch {
-	case write.Owner != nil:
-		encoder.PutUint8(optionOwner)
+	if write.Owner != nil {
+		encoder.PutBool(true)
 		encoder.PutString(*write.Owner)
-	case write.RequiresNoConsumers:
-		encoder.PutUint8(optionRequiresNoConsumers)
-	case write.IsAudited:
-		encoder.PutUint8(optionAudit)
+	} else if write.RequiresNoConsumers {
+		encoder.PutBool(false)
 	}
 }
 
@@ -45,18 +36,12 @@ func decodeCursorWrite(decoder *wire.Decoder) *service.CursorWrite {
 	if decoder.ReadBool() {
 		write.ExpectedVersion = new(event.Index(decoder.ReadUvarint()))
 	}
-	if decoder.Len() == 0 {
-		return write
-	}
-	switch option := decoder.ReadUint8(); {
-	case option == optionOwner:
-		write.Owner = new(decoder.ReadString())
-	case option == optionAudit:
-		write.IsAudited = true
-	case option == optionRequiresNoConsumers && write.IsDeletion && write.ExpectedVersion != nil:
-		write.RequiresNoConsumers = true
-	default:
-		decoder.Failf("the write of a cursor has the option %d, which is unknown or needs a conditional deletion", option)
+	if decoder.Len() > 0 {
+		if decoder.ReadBool() {
+			write.Owner = new(decoder.ReadString())
+		} else if write.RequiresNoConsumers = true; !write.IsDeletion || write.ExpectedVersion == nil {
+			decoder.Failf("the flag before a cursor's owner is false, and the write is no conditional deletion")
+		}
 	}
 	return write
 }

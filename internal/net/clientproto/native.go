@@ -69,9 +69,6 @@ const KindCheckKafkaConsumer transport.Kind = 40
 // KindTrim needs wire version 4, and is answered with KindDocument: service.TrimResult.
 const KindTrim transport.Kind = 44
 
-// KindReadAudit needs wire version 4, and is answered with KindDocument: service.AuditPage.
-const KindReadAudit transport.Kind = 48
-
 // The requests about writers need wire version 4.
 const (
 	KindStartWriter  transport.Kind = iota + 52 // KindDocument: service.Writer
@@ -79,15 +76,9 @@ const (
 	KindListWriters                             // KindDocument: []service.Writer
 )
 
-// The requests that change a topic need wire version 4.
-const (
-	KindDeleteTopic   transport.Kind = iota + 27 // KindDocument: service.TopicDeletion
-	KindAddPartitions                            // KindDocument: service.Topic
-)
-
-// IsTopicRequest reports whether kind is that of a request about topics.
+// IsTopicRequest reports whether kind is one of those.
 func IsTopicRequest(kind transport.Kind) bool {
-	return KindCreateTopic <= kind && kind <= KindAddPartitions
+	return KindCreateTopic <= kind && kind <= KindListTopics
 }
 
 // The kinds of reply. Any request may be answered with KindProblem.

@@ -54,7 +54,7 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover ||
 			requestKind >= KindTicket && requestKind <= KindWriteCursor || IsTopicRequest(requestKind) ||
 			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer || requestKind == KindAssignVoter || requestKind == KindTrim ||
-			requestKind == KindListSettings || requestKind == KindSetSetting || requestKind == KindReadAudit ||
+			requestKind == KindListSettings || requestKind == KindSetSetting ||
 			requestKind >= KindStartWriter && requestKind <= KindListWriters || requestKind == KindCheckKafkaConsumer
 	case KindDone:
 		return requestKind == KindAttest || requestKind == KindClusterCommand || requestKind == KindPing
@@ -75,7 +75,14 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 	case KindDocument:
 		return conn.Queue(r.Kind, encoder.Buffer, r.Document)
 	case KindProblem:
-		encodeProblem(&encoder, *r.Problem, conn.Version())
+		failure := *r.Problem
+		if failure.Code == problem.QuotaExceeded && conn.Version() < wire.Version4 {
+			failure.Code = problem.Overloaded // Such a client would not retry after an unknown code, and its Producer would fail.
+		}
+		failure.Encode(&encoder)
+		if delay := r.Problem.RetryDelay.Milliseconds(); delay > 0 && conn.Version() >= wire.Version4 {
+			encoder.PutUvarint(uint64(delay))
+		}
 	case KindPage:
 		encoder.PutUvarint(uint64(r.Page.From))
 		encoder.PutUvarint(uint64(r.Page.NextOffset))
@@ -122,7 +129,10 @@ func DecodeReply(frame transport.Frame) (Reply, error) {
 	case KindDocument:
 		reply.Document = decoder.ReadRaw(decoder.Len())
 	case KindProblem:
-		reply.Problem = decodeProblem(decoder)
+		reply.Problem = problem.Decode(decoder)
+		if decoder.Len() > 0 {
+			reply.Problem.RetryDelay = time.Duration(min(decoder.ReadUvarint(), uint64(service.MaxTimeout.Milliseconds()))) * time.Millisecond
+		}
 	case KindDraining:
 		reply.DrainTimeout = decodeDuration(decoder)
 	case KindDone:

@@ -27,7 +27,6 @@ import (
 //	KindAttest  attestation bytes
 //	KindClusterCommand  service.ClusterCommand, JSON bytes
 //	KindTrim    service.TrimRequest, JSON bytes
-//	KindReadAudit  service.AuditQuery, JSON bytes
 //	KindCheckKafkaConsumer  routing key u64
 //	KindTransfer  successor bytes
 //	KindAssignVoter  slot uvarint | generation u32 | address bytes | name bytes | zone bytes
@@ -36,8 +35,7 @@ import (
 //	KindSetSetting  name bytes | value bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
 //	KindWriteCursor  see encodeCursorWrite
-//	KindDeleteTopic  name bytes
-//	KindCreateTopic, KindGetTopic, KindAddPartitions  name bytes | partition count uvarint | from wire version 4: [flags u8, see encodeTopic]
+//	KindCreateTopic, KindGetTopic  name bytes | partition count uvarint | from wire version 4: [true bool, for a versioned topic]
 //	KindStartWriter, KindDeleteWriter  name bytes
 //	other kinds have an empty body
 type Request struct {
@@ -61,7 +59,7 @@ type Request struct {
 	Attestation    service.Attestation
 	// Cursor is set for KindWriteCursor, and with only Name for KindGetCursor, KindListCursors, KindStartWriter and KindDeleteWriter.
 	Cursor *service.CursorWrite
-	// Topic is set for KindCreateTopic, KindAddPartitions and KindDeleteTopic, and with only Name for KindGetTopic.
+	// Topic is set for KindCreateTopic, and with only Name for KindGetTopic.
 	Topic     *service.Topic
 	Successor string
 	// Assignment is set for KindAssignVoter.
@@ -76,8 +74,6 @@ type Request struct {
 	RoutingKey uint64
 	// Trim is set for KindTrim.
 	Trim *service.TrimRequest
-	// Audit is set for KindReadAudit.
-	Audit *service.AuditQuery
 	// ClusterCommand is set for KindClusterCommand.
 	ClusterCommand *service.ClusterCommand
 }
@@ -102,10 +98,11 @@ func (r *Request) Encode(buffer []byte) []byte {
 		encoder.PutString(r.Cursor.Name)
 	case KindWriteCursor:
 		encodeCursorWrite(&encoder, r.Cursor)
-	case KindDeleteTopic:
+	case KindCreateTopic, KindGetTopic:
 		encoder.PutString(r.Topic.Name)
-	case KindCreateTopic, KindGetTopic, KindAddPartitions:
-		encodeTopic(&encoder, r.Topic)
+		if encoder.PutUvarint(uint64(r.Topic.PartitionCount)); r.Topic.IsVersioned {
+			encoder.PutBool(true)
+		}
 	case KindFind:
 		encoder.PutString(r.RequestID)
 		if r.ExpectedOffset != nil {
@@ -129,8 +126,6 @@ func (r *Request) Encode(buffer []byte) []byte {
 		encoder.PutString(r.Successor)
 	case KindClusterCommand:
 		encodeJSON(&encoder, r.ClusterCommand)
-	case KindReadAudit:
-		encodeJSON(&encoder, r.Audit)
 	case KindTrim:
 		encodeJSON(&encoder, r.Trim)
 	case KindAttest:
@@ -164,10 +159,11 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		request.Cursor = &service.CursorWrite{Name: decoder.ReadString()}
 	case KindWriteCursor:
 		request.Cursor = decodeCursorWrite(decoder)
-	case KindDeleteTopic:
-		request.Topic = &service.Topic{Name: decoder.ReadString()}
-	case KindCreateTopic, KindGetTopic, KindAddPartitions:
-		request.Topic = decodeTopic(decoder)
+	case KindCreateTopic, KindGetTopic:
+		request.Topic = &service.Topic{Name: decoder.ReadString(), PartitionCount: int(min(decoder.ReadUvarint(), math.MaxInt32))}
+		if request.Topic.IsVersioned = decoder.Len() > 0; request.Topic.IsVersioned && !decoder.ReadBool() {
+			decoder.Failf("the topic states that it is not versioned; omit that")
+		}
 	case KindFind:
 		request.RequestID, request.ExpectedOffset = decoder.ReadString(), decodeExpectedOffset(decoder)
 		err = event.ValidateRequestID("request ID", request.RequestID)
@@ -185,8 +181,6 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		request.Successor = decoder.ReadString()
 	case KindClusterCommand:
 		request.ClusterCommand = decodeJSON[service.ClusterCommand](decoder, "cluster command")
-	case KindReadAudit:
-		request.Audit = decodeJSON[service.AuditQuery](decoder, "audit query")
 	case KindTrim:
 		request.Trim = decodeJSON[service.TrimRequest](decoder, "trim")
 	case KindAttest:

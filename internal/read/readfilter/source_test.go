@@ -16,7 +16,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
@@ -225,20 +224,19 @@ func TestManyLiveTailsScanSeveralBatchesAtOnce(t *testing.T) {
 	}
 }
 
-// oneTopicView has every topic start at firstOffset.
-type oneTopicView struct {
-	service.TopicView
+// oneTopicRegistry has every topic start at firstOffset.
+type oneTopicRegistry struct {
+	service.TopicRegistry
 	firstOffset event.Offset
 }
 
-func (v oneTopicView) PeekTopic(string) (service.Topic, bool) {
-	return service.Topic{FirstOffset: v.firstOffset}, true
+func (r oneTopicRegistry) GetTopic(context.Context, string) (service.Topic, error) {
+	return service.Topic{FirstOffset: r.firstOffset}, nil
 }
-func (oneTopicView) RenewTopics(context.Context) (bool, error) { return true, nil }
 
 func TestReadersOfATopicSkipTheLogBeforeIt(t *testing.T) {
 	const firstOffset = 100
-	log, support := &countingLog{Log: servicetest.FillLog(t, firstOffset, 1, 1)}, &service.ReadSupport{Topics: oneTopicView{firstOffset: firstOffset}}
+	log, support := &countingLog{Log: servicetest.FillLog(t, firstOffset, 1, 1)}, &service.ReadSupport{Topics: oneTopicRegistry{firstOffset: firstOffset}}
 	scan, err := event.NewAppend("scan", "", event.Event{Topic: "scans"})
 	log.CommitBatch(scan)
 	checkPage := func(page service.Page) error {
@@ -254,25 +252,6 @@ func TestReadersOfATopicSkipTheLogBeforeIt(t *testing.T) {
 	}
 	if err := Tail(t.Context(), NewSource(log, support, newMemory(budget.DefaultClientBytes), request), request, checkPage); !errors.Is(err, io.EOF) {
 		t.Error(err)
-	}
-}
-
-// slowTopicView has a leader that answers too late for each renewal.
-type slowTopicView struct {
-	oneTopicView
-	refreshError error
-}
-
-func (slowTopicView) RenewTopics(context.Context) (bool, error) { return false, nil }
-func (v slowTopicView) RefreshTopics(context.Context) error     { return v.refreshError }
-
-func TestLeaderReadOfATopicWaitsForASlowLeader(t *testing.T) {
-	for _, refreshError := range []error{nil, problem.NoQuorum} {
-		support := &service.ReadSupport{Topics: slowTopicView{refreshError: refreshError}}
-		request := service.ReadRequest{Limit: 10, Filter: event.Filter{Topic: "scans"}, Consistency: service.ConsistencyLeader}
-		if _, err := Read(t.Context(), NewSource(servicetest.FillLog(t, 1, 1, 1), support, newMemory(budget.DefaultClientBytes), request), request); !errors.Is(err, refreshError) {
-			t.Errorf("the read has the error %v, expected %v", err, refreshError)
-		}
 	}
 }
 
@@ -308,7 +287,7 @@ func TestFailedSearchForUntilKeepsTheBatchesBeforeIt(t *testing.T) {
 func TestPeriodBeforeATopicEndsAtItsOwnLastEvent(t *testing.T) {
 	const firstOffset, untilOffset = 100, 40
 	for _, hasEvent := range []bool{false, true} {
-		log, support := servicetest.FillLog(t, firstOffset, 1, 1), &service.ReadSupport{Topics: oneTopicView{firstOffset: firstOffset}}
+		log, support := servicetest.FillLog(t, firstOffset, 1, 1), &service.ReadSupport{Topics: oneTopicRegistry{firstOffset: firstOffset}}
 		if hasEvent {
 			scan, err := event.NewAppend("scan", "", event.Event{Topic: "scans"})
 			if log.CommitBatch(scan); err != nil {

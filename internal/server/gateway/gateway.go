@@ -34,7 +34,6 @@ func getStatus(host *member.Host) service.Status {
 	status := host.GetBaseStatus()
 	if evidence := host.Uplink.GetHealth().SlowEvidence; evidence != "" {
 		status.IsReady = false
-		status.IsSlow = true
 		status.Warnings = append(status.Warnings, service.SlowGatewayWarning+": "+evidence+
 			"; it still serves, but is not ready until its network or CPU recovers; if it is in another region, give each region's members a --zone")
 	}

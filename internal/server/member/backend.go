@@ -26,18 +26,15 @@ func (h *Host) newBackend(role Role) (_ service.Backend, runQuotas func(context.
 	// The wait for a quota is no part of the measured wait, or one throttled producer would raise the p99 of the cluster.
 	throttled := throttle.NewAppender(appender, h.Uplink, int(h.Config.Memory.PendingBytes/quotaMemoryDivisor))
 	h.Metrics.RegisterQuotaRefusals(throttled.CountRefusals)
-	backend := service.Backend{Appender: throttled, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer, Resources: resources}
+	backend := service.Backend{Appender: throttled, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer, Resources: resources}
 	backend.QuotaAcquirer, backend.UsageReporter = throttled, adapter
 	if role.AddCursorStatus != nil {
 		backend.Inspector = cursorInspector{Inspector: adapter, addCursorStatus: role.AddCursorStatus}
 	}
-	topics := topic.NewRegistry(h.State, h.Uplink, role.Reader, h.Identity.FeatureLevel)
-	backend.TopicRegistry, backend.Reader = topics, topics.ObserveReads()
+	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
 	backend.ConditionStore = conditionstore.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel, GetClusterID: h.Identity.ClusterID}
 	backend.SettingStore = setting.Store{State: h.State, Role: h.Config.Role, GetFeatureLevel: h.Identity.FeatureLevel}
-	backend.AuditReader = h.State
 	backend.PartitionEndFinder = logstate.EndFinder{Uplink: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
-	backend.DenseOffsetFinder = logstate.DenseFinder{Caller: h.Uplink}
 	cursors := cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.CursorStore = cursor.PartitionLagStore{Store: cursors, Ends: backend.PartitionEndFinder}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
@@ -101,7 +98,7 @@ func (a roleAdapter) Append(_ event.Append, _ time.Time, callback service.Append
 		"%s is a follower and serves only reads; send appends to a gateway or a voter, whose addresses `quorlog members` and GET /v1/members list", a.host.Config.Name))
 }
 
-func (a roleAdapter) Attest(context.Context, service.Attestation) error {
+func (a roleAdapter) Attest(service.Attestation) error {
 	return problem.Errorf(problem.InvalidRequest, "%s is a %s; send the attestation to a waiting voter", a.host.Config.Name, a.host.Config.Role)
 }
 

@@ -111,7 +111,7 @@ func Open(config Config) (*Host, error) {
 		uplinkConfig.GetPendingLimit = func() int { return int(config.Memory.ComputePendingBytes(budget.ClientDescriptors.CountHolders())) }
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)
-	h.State = logstate.NewClient(h.Uplink, config.Name, h.Identity.FeatureLevel)
+	h.State = logstate.NewClient(h.Uplink)
 	voterAddresses, liveVoters := map[string]string{}, map[string]bool{}
 	h.Membership.Subscribe(func(changed service.Member) {
 		if changed.Role == service.RoleVoter {

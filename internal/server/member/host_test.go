@@ -54,7 +54,7 @@ func TestFollowerRefusesAppendsAndAttestations(t *testing.T) {
 	backend.Append(event.Append{}, time.Now(), func(_ event.Receipt, err error) { appendError = err })
 	requireErrorText(t, appendError, "invalid_request: b is a follower")
 	requireErrorText(t, appendError, "to a gateway or a voter")
-	if err := backend.Attest(t.Context(), service.AttestNotRestored); !errors.Is(err, problem.InvalidRequest) {
+	if err := backend.Attest(service.AttestNotRestored); !errors.Is(err, problem.InvalidRequest) {
 		t.Errorf("Attest returned %v, expected invalid_request", err)
 	}
 }

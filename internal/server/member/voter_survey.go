@@ -2,6 +2,8 @@ package member
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,7 +44,8 @@ func hasServingMajority(statuses []service.Status, clusterID event.ClusterID) bo
 	servingCounts, hasLeader := map[event.Term]int{}, map[event.Term]bool{}
 	for _, status := range statuses {
 		isLeader := status.State == service.StateLeader
-		if status.HasDamage() || status.ClusterID != clusterID.String() || !status.HasQuorum || !isLeader && status.State != service.StateReplica {
+		isDamaged := slices.ContainsFunc(status.Warnings, func(warning string) bool { return strings.Contains(warning, service.DamageWarningPart) })
+		if isDamaged || status.ClusterID != clusterID.String() || !status.HasQuorum || !isLeader && status.State != service.StateReplica {
 			continue
 		}
 		servingCounts[status.Term]++

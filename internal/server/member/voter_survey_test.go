@@ -16,8 +16,7 @@ func TestServingMajorityNeedsALeaderAndVerifiedVotersOfItsTerm(t *testing.T) {
 		"other cluster": func(statuses []service.Status) { statuses[0].ClusterID = event.ClusterID{2}.String() },
 		"other term":    func(statuses []service.Status) { statuses[0].Term++ },
 		"no quorum":     func(statuses []service.Status) { statuses[1].HasQuorum = false },
-		"damaged log":   func(statuses []service.Status) { statuses[2].IsDamaged = true },
-		"damaged log of v0.3.0": func(statuses []service.Status) {
+		"damaged log": func(statuses []service.Status) {
 			statuses[2].Warnings = []string{"1 ranges of stored batches are damaged, first 7-7"}
 		},
 		"no leader": func(statuses []service.Status) { statuses[1].State = service.StateReplica },

@@ -6,24 +6,15 @@ import (
 	"encoding/json"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/server/member"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
-// assignCall follows logstate.OperationAssignVoter. It and the reply are JSON.
-type assignCall struct {
-	service.AssignRequest
-	Actor event.Actor `json:"actor"`
-}
-
 // AssignVoter implements service.VoterAssigner. The uplink takes the request to the leader, also through a transfer of leadership.
 func (a *assigner) AssignVoter(ctx context.Context, request service.AssignRequest) (progress service.AssignProgress, err error) {
-	call := assignCall{AssignRequest: request, Actor: auth.GetActor(ctx)}
-	call.Actor.Member = a.consensus.mesh.host.Config.Name
-	encoded, err := json.Marshal(call)
+	encoded, err := json.Marshal(request)
 	if err = cmp.Or(err, a.validateRequest(request), auth.GetGrant(ctx).RequireLease()); err != nil {
 		return progress, err
 	}
@@ -34,13 +25,13 @@ func (a *assigner) AssignVoter(ctx context.Context, request service.AssignReques
 	return progress, json.Unmarshal(reply, &progress)
 }
 
-// serveCall answers an assignCall.
+// serveCall answers the service.AssignRequest that follows logstate.OperationAssignVoter. It and the reply are JSON.
 func (a *assigner) serveCall(encoded []byte) ([]byte, error) {
-	var call assignCall
-	if err := cmp.Or(json.Unmarshal(encoded, &call), a.validateRequest(call.AssignRequest)); err != nil {
+	var request service.AssignRequest
+	if err := cmp.Or(json.Unmarshal(encoded, &request), a.validateRequest(request)); err != nil {
 		return nil, problem.Convert(err, problem.InvalidRequest)
 	}
-	progress, err := a.advanceRequest(call.AssignRequest, call.Actor)
+	progress, err := a.advanceRequest(request)
 	if err != nil {
 		return nil, err
 	}

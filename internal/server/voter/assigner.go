@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -33,10 +32,8 @@ type assigner struct {
 type invitation struct {
 	// request has no empty field but Zone.
 	request service.AssignRequest
-	// actor first sent request in term.
-	actor  event.Actor
-	term   event.Term
-	cancel context.CancelFunc
+	term    event.Term
+	cancel  context.CancelFunc
 
 	expiryTime time.Time
 	// dialError is from the last attempt to reach the process. With problem.InvalidRequest it ends the request.
@@ -84,13 +81,13 @@ func (a *assigner) commitPlans(ctx context.Context) {
 		return true
 	})
 	table := parseAssignmentTable(entry, c.identity.ClusterID(), c.voterCount)
-	changed, note := a.applyPlans(&table)
+	changed := a.applyPlans(&table)
 	if len(changed) == 0 || level < wire.FeatureLevel4 {
 		return
 	}
 	var value wire.Encoder
 	table.encode(&value)
-	write := service.StateWrite{Key: assignmentsKey, Value: value.Buffer, Condition: event.StateCondition{Key: assignmentsKey, Version: entry.Version}, Audit: note}
+	write := service.StateWrite{Key: assignmentsKey, Value: value.Buffer, Condition: event.StateCondition{Key: assignmentsKey, Version: entry.Version}}
 	if _, err := c.mesh.host.State.WriteState(ctx, write); err != nil {
 		c.logger.Info("an assignment was not committed, and is planned again", "error", err)
 		return
@@ -101,9 +98,8 @@ func (a *assigner) commitPlans(ctx context.Context) {
 	}
 }
 
-// applyPlans returns the assignments that it has put in table. A write has one note, so it takes at most one that
-// changes a slot's owner. The first records, which only state the owners, have no note.
-func (a *assigner) applyPlans(table *assignmentTable) (changed []service.VoterAssignment, note *event.AuditNote) {
+// applyPlans returns the assignments that it has put in table.
+func (a *assigner) applyPlans(table *assignmentTable) (changed []service.VoterAssignment) {
 	c := a.consensus
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -113,27 +109,19 @@ func (a *assigner) applyPlans(table *assignmentTable) (changed []service.VoterAs
 			continue
 		}
 		assignment := c.mesh.describeSlotLocked(slot)
-		previous, actor := assignment, event.Actor{}
 		if current := a.invitations[slot]; current != nil {
-			assignment.Name, assignment.Zone, actor = current.request.Name, current.request.Zone, current.actor
+			assignment.Name, assignment.Zone = current.request.Name, current.request.Zone
 		}
 		// Any Version but 0 marks a record. Readers replace it.
 		assignment.Generation, assignment.Version = uint32(plan.Assignment.Generation), 1
 		assignment.DirectoryID, assignment.Address = plan.Assignment.DirectoryID, plan.Assignment.Address
-		if assignment.Generation > 0 {
-			if note != nil {
-				continue
-			}
-			note = &event.AuditNote{Actor: actor, Action: event.AuditVoterAssign, Target: previous.Name, Detail: fmt.Sprintf("slot %d from %s to %s at %s, zone %q, generation %d",
-				slot, previous.Address, assignment.Name, assignment.Address, assignment.Zone, assignment.Generation)}
-		}
 		table.slots[slot], changed = assignment, append(changed, assignment)
 	}
-	return changed, note
+	return changed
 }
 
 // advanceRequest starts or renews the invitation for request, and describes the slot.
-func (a *assigner) advanceRequest(request service.AssignRequest, actor event.Actor) (progress service.AssignProgress, err error) {
+func (a *assigner) advanceRequest(request service.AssignRequest) (progress service.AssignProgress, err error) {
 	c := a.consensus
 	c.applyInput(func(now clock.Instant) {
 		if !c.node.Summary.IsServing {
@@ -148,7 +136,7 @@ func (a *assigner) advanceRequest(request service.AssignRequest, actor event.Act
 		case !c.isTableCurrentLocked(slot):
 			progress = service.AssignProgress{State: service.AssignWaiting, Detail: c.describeMissingRecordsLocked(slot)}
 		case current.Address != request.Address || current.Name != request.Name || current.Zone != request.Zone:
-			progress, err = a.inviteLocked(now, request, actor, current)
+			progress, err = a.inviteLocked(now, request, current)
 		case state.IsVerified:
 			progress = service.AssignProgress{State: service.AssignDone, Detail: "the voter owns the slot and votes"}
 		case state.IsConnected:
@@ -174,7 +162,7 @@ func (c *consensus) describeMissingRecordsLocked(slot raft.VoterID) string {
 	return "the leader has not read or committed the present assignments yet"
 }
 
-func (a *assigner) inviteLocked(now clock.Instant, request service.AssignRequest, actor event.Actor, current service.VoterAssignment) (service.AssignProgress, error) {
+func (a *assigner) inviteLocked(now clock.Instant, request service.AssignRequest, current service.VoterAssignment) (service.AssignProgress, error) {
 	c, slot := a.consensus, raft.VoterID(request.Slot)
 	if err := a.checkRequestLocked(request, current); err != nil {
 		return service.AssignProgress{}, err
@@ -187,7 +175,7 @@ func (a *assigner) inviteLocked(now clock.Instant, request service.AssignRequest
 	})
 	if a.invitations[slot] == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		a.invitations[slot] = &invitation{request: request, actor: actor, term: c.node.Summary.Term, cancel: cancel}
+		a.invitations[slot] = &invitation{request: request, term: c.node.Summary.Term, cancel: cancel}
 		c.replica.InviteLearner(now, slot, request.Address, raft.Generation(request.IfGeneration))
 		go a.maintainConnection(ctx, a.invitations[slot])
 	}

@@ -55,7 +55,6 @@ type consensus struct {
 	tieredLog    *tieredLog
 	creation     *creation
 	forker       *forker
-	orders       *orderRecorder
 	watcher      *leaderprobe.Watcher
 	uplinkServer *uplink.Server
 

@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/archive"
-	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -144,8 +143,7 @@ func (f *forker) runCommand(ctx context.Context, command service.ClusterCommand)
 		err = f.checkParent(ctx, order, lineage)
 	}
 	if err == nil && command.Action == service.ActionFork {
-		note := auth.NewAuditNote(ctx, event.AuditClusterFork, f.config.Name, "from cluster %s to %s at offset %d, purpose %q", order.ParentID, order.ClusterID, order.EndOffset, order.Purpose)
-		err = f.consensus.orders.executeOrder(note, func() error { return f.acceptOrder(order) })
+		err = f.acceptOrder(order)
 	}
 	if err != nil {
 		return problem.Errorf(problem.InvalidRequest, "%v", err)

@@ -1,16 +1,13 @@
 package voter
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/clock"
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
@@ -182,27 +179,16 @@ func (c *consensus) describeMissingSlotLocked(waitReason raft.WaitReason) string
 }
 
 // Attest implements service.Recoverer.
-func (r *statusReporter) Attest(ctx context.Context, attestation service.Attestation) error {
+func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 	c := r.consensus
-	runIfAwaited := func(action func()) (err error) {
-		c.applyInput(func(clock.Instant) {
-			waitReason, _ := c.replica.FindWaitReason()
-			if remedy, _ := c.findRemedyLocked(waitReason); attestation == "" || attestation != remedy.attestation {
-				err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.getName(c.self), attestation)
-				return
-			}
-			action()
-		})
-		return err
-	}
-	// The first check keeps a refused attestation off the disk.
-	if err := runIfAwaited(func() {}); err != nil {
-		return err
-	}
-	return c.orders.executeOrder(auth.NewAuditNote(ctx, event.AuditVoterAttest, c.getName(c.self), "%s", attestation), func() error {
-		return runIfAwaited(func() {
-			c.replica.AttestIntact()
-			c.logger.Warn("an operator attested", "attestation", attestation)
-		})
+	c.applyInput(func(clock.Instant) {
+		waitReason, _ := c.replica.FindWaitReason()
+		if remedy, _ := c.findRemedyLocked(waitReason); attestation == "" || attestation != remedy.attestation {
+			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.getName(c.self), attestation)
+			return
+		}
+		c.replica.AttestIntact()
+		c.logger.Warn("an operator attested", "attestation", attestation)
 	})
+	return err
 }

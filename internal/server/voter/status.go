@@ -47,12 +47,10 @@ func (r *statusReporter) getStatus() service.Status {
 		status.Warnings = append(status.Warnings, service.WarmUpWarning)
 	}
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
-		status.IsDamaged = true
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches are damaged, first %s; they are repaired once a member that has them is reachable", len(damage), damage[0]))
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches %s, first %s; they are repaired once a member that has them is reachable", len(damage), service.DamageWarningPart, damage[0]))
 	}
 	if failures := r.storage.store.Log().ListOpenFailures(); len(failures) > 0 {
-		status.IsDamaged = true
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%d segments are damaged and cannot be opened or repaired, first: %v; stop this voter and repair its file system, or replace its disk", len(failures), failures[0]))
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%d segments %s and cannot be opened or repaired, first: %v; stop this voter and repair its file system, or replace its disk", len(failures), service.DamageWarningPart, failures[0]))
 	}
 	if err := c.log.CheckDivergence(); err != nil {
 		status.Warnings = append(status.Warnings, problem.Convert(err, problem.Lagging).Detail)
@@ -70,7 +68,7 @@ func (r *statusReporter) addCursorStatus(status *service.Status) {
 	state := r.consensus.state
 	status.Cursors = cursor.SelectForStatus(cursor.DescribeEntries(state.List(logstate.CursorPrefix)))
 	_ = cursor.LimitPartitionLags(context.Background(), status.Cursors, state) // The replica never fails.
-	status.Warnings = slices.Concat(status.Warnings, state.ListCursorWarnings(), state.ListVersionWarnings(), state.ListAuditWarnings())
+	status.Warnings = slices.Concat(status.Warnings, state.ListCursorWarnings(), state.ListVersionWarnings())
 }
 
 func (c *consensus) listCommitDurations() []time.Duration {

@@ -1,32 +1,16 @@
 package voter
 
 import (
-	"cmp"
 	"context"
 	"strings"
 
-	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/clock"
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
-	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
-	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
-// lastTransferKey exists only to carry audit notes.
-const lastTransferKey = logstate.VoterPrefix + "transfer"
-
-// TransferLeadership implements service.LeadershipTransferrer. An election is no write of the log, so the order commits before the transfer starts.
+// TransferLeadership implements service.LeadershipTransferrer.
 func (c *consensus) TransferLeadership(ctx context.Context, successorName string) (string, error) {
-	return c.transferLeadership(ctx, successorName, func() error {
-		note := auth.NewAuditNote(ctx, event.AuditLeaderTransfer, c.getName(c.self), "ordered to hand over to %s", cmp.Or(successorName, "any voter"))
-		return c.writeAuditedOrder(ctx, service.StateWrite{Key: lastTransferKey, Value: []byte{}, Audit: note})
-	})
-}
-
-// transferLeadership calls recordOrder, unless that is nil, once it has found the order valid.
-func (c *consensus) transferLeadership(ctx context.Context, successorName string, recordOrder func() error) (string, error) {
 	name, before := c.getName(c.self), c.getSummary()
 	successor := raft.VoterID(c.listAssignments().FindSlot(successorName))
 	switch {
@@ -37,15 +21,8 @@ func (c *consensus) transferLeadership(ctx context.Context, successorName string
 	case successor == c.self:
 		return name, nil
 	}
-	// No limit of the audit trail refuses a transfer, so an order without a successor must add no entry.
-	canStart := false
-	if c.applyInput(func(clock.Instant) { canStart = c.replica.CanStartTransfer(successor) }); canStart && recordOrder != nil {
-		if err := recordOrder(); err != nil {
-			return "", err
-		}
-	}
 	hasStarted := false
-	if c.applyInput(func(now clock.Instant) { hasStarted = canStart && c.replica.StartTransfer(now, successor) }); !hasStarted {
+	if c.applyInput(func(now clock.Instant) { hasStarted = c.replica.StartTransfer(now, successor) }); !hasStarted {
 		return "", problem.Errorf(problem.Lagging, "%s still leads, because a successor must be reachable, current and healthy; see `quorlog status`", name)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*raft.TransferTimeout)
@@ -67,11 +44,11 @@ func (c *consensus) transferBeforeStop(ctx context.Context) {
 	}
 	if successor := c.findPreferredSuccessor(); successor != "" {
 		// After a failure, any other voter will do.
-		if _, err := c.transferLeadership(ctx, successor, nil); err == nil || c.getSummary().Leader != c.self {
+		if _, err := c.TransferLeadership(ctx, successor); err == nil || c.getSummary().Leader != c.self {
 			return
 		}
 	}
-	if _, err := c.transferLeadership(ctx, "", nil); err != nil {
+	if _, err := c.TransferLeadership(ctx, ""); err != nil {
 		c.logger.Warn("stopping without a successor", "error", err)
 	}
 }

@@ -23,22 +23,13 @@ const maxReportedCursors = 1000
 
 // TrimLog implements service.Trimmer. This voter only proposes the trim, and logstate.Machine decides it.
 func (t *tieredLog) TrimLog(ctx context.Context, request service.TrimRequest) (service.TrimResult, error) {
-	return t.trimLog(ctx, request, true)
-}
-
-// trimLog takes false for the trims of a retention, which follow from an audited setting.
-func (t *tieredLog) trimLog(ctx context.Context, request service.TrimRequest, isAudited bool) (service.TrimResult, error) {
 	if err := t.validateTrim(ctx, request); err != nil {
 		return service.TrimResult{}, err
 	}
 	for {
 		last, result, err := t.planTrim(ctx, request)
 		if err == nil && result.EventCount > 0 && !request.IsDryRun {
-			write := service.StateWrite{Key: logstate.TrimKey, Value: logstate.EncodeTrim(last, request.PassCursors)}
-			if isAudited {
-				write.Audit = auth.NewAuditNote(ctx, event.AuditLogTrim, "log", "before offset %d, may pass %d cursors and groups %q", last.EndOffset, len(request.PassCursors), request.PassCursors)
-			}
-			_, err = t.WriteState(ctx, write)
+			_, err = t.WriteState(ctx, service.StateWrite{Key: logstate.TrimKey, Value: logstate.EncodeTrim(last, request.PassCursors)})
 		}
 		// A cursor or the start has moved since the plan.
 		if errors.Is(err, problem.VersionConflict) || errors.Is(err, problem.Trimmed) {

@@ -125,6 +125,3 @@ const (
 	// with fewer merges both. See journal/measurements/small-voters.md.
 	ampleThreadCount = 4
 )
-
-// orderRetryDelay separates the attempts to commit a stored order to the audit trail.
-const orderRetryDelay = 250 * time.Millisecond

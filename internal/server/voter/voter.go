@@ -89,7 +89,6 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 		config.Logger.Warn("cannot remove the backup's manifest, so `quorlog verify` will report this directory as damaged", "error", err)
 	}
 	c = newConsensus(host, placement, directory.id, image, retained.isAttested)
-	c.orders = openOrderRecorder(host, c)
 	if c.forker, err = newForker(host.Config, c, image, retained, directory.wasCopied); err == nil {
 		err = c.assemble(host, store, image)
 	}
@@ -128,7 +127,7 @@ func runUntilRestart(ctx context.Context, config member.Config, retained *restar
 	for _, run := range []func(context.Context){
 		c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.followLeaderZones, c.exchangeReadings,
 		c.runCatchUp, c.features.run, c.creation.logWait, c.followAssignments, c.assigner.run, c.forker.commitLineage,
-		c.tieredLog.followTrims, c.tieredLog.maintainLedger, c.orders.run,
+		c.tieredLog.followTrims, c.tieredLog.maintainLedger,
 	} {
 		defer member.StartComponent(run)()
 	}

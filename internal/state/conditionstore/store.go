@@ -68,13 +68,11 @@ func (s Store) writeWriter(ctx context.Context, name string, isDeletion bool) (w
 		return written, cmp.Or(err, problem.Errorf(problem.InvalidRequest, "writers need feature level 4; upgrade the members that `quorlog status` names"))
 	}
 	written.Name = name
-	err := s.State.RunWithTicket(ctx, func(ctx context.Context, ticket event.IdempotencyToken) error {
-		current, err := s.authorizeOwner(ctx, name)
-		if written.Owner = current.Owner; err != nil {
+	err := s.State.RunWithTicket(ctx, func(ctx context.Context, ticket event.IdempotencyToken) (err error) {
+		if written.Owner, err = s.authorizeOwner(ctx, name); err != nil {
 			return err
 		}
 		record := event.ControlRecord{Ticket: ticket, StateWrite: event.StateWrite{Key: logstate.WriterPrefix + name}}
-		record.Audit = buildAuditNote(ctx, current, isDeletion)
 		if !isDeletion {
 			encoder := wire.Encoder{Buffer: []byte{writerValueVersion}}
 			encoder.PutString(written.Owner)
@@ -87,34 +85,24 @@ func (s Store) writeWriter(ctx context.Context, name string, isDeletion bool) (w
 	return written, err
 }
 
-// buildAuditNote returns nil for a restart by the writer's owner, which is as ordinary as a cursor's save.
-func buildAuditNote(ctx context.Context, current service.Writer, isDeletion bool) *event.AuditNote {
-	switch {
-	case isDeletion:
-		return auth.NewAuditNote(ctx, event.AuditWriterDelete, current.Name, "it had epoch %d", current.Epoch)
-	case current.Epoch == 0:
-		return auth.NewAuditNote(ctx, event.AuditWriterStart, current.Name, "created")
-	case current.Owner != "" && current.Owner != auth.GetGrant(ctx).GetTokenName():
-		return auth.NewAuditNote(ctx, event.AuditWriterStart, current.Name, "fences epoch %d of the owner %q", current.Epoch, current.Owner)
-	}
-	return nil
-}
-
-// authorizeOwner returns an existing writer, or one of epoch 0 with the owner that a new writer gets.
-func (s Store) authorizeOwner(ctx context.Context, name string) (service.Writer, error) {
+// authorizeOwner returns the owner of an existing writer, or the one that a new writer gets.
+func (s Store) authorizeOwner(ctx context.Context, name string) (owner string, _ error) {
 	grant := auth.GetGrant(ctx)
+	if grant == nil {
+		return "", nil
+	}
 	entry, err := s.State.GetEntry(ctx, logstate.WriterPrefix+name)
 	if errors.Is(err, problem.NotFound) {
-		return service.Writer{Fence: event.Fence{Name: name}, Owner: grant.GetTokenName()}, nil
+		return grant.GetTokenName(), nil
 	} else if err != nil {
-		return service.Writer{}, err
+		return "", err
 	}
 	current, err := s.decodeWriter(entry)
 	if err == nil && current.Owner != "" && current.Owner != grant.GetTokenName() && !grant.IsAdmin() {
 		err = problem.Errorf(problem.Forbidden, "writer %q belongs to the token name %q, and this token is %q; use another name, or have an admin run `quorlog writers delete`",
 			name, current.Owner, grant.GetTokenName())
 	}
-	return current, err
+	return current.Owner, err
 }
 
 // ListWriters implements service.ConditionStore.

@@ -77,7 +77,7 @@ func (s Store) IssueTicket(ctx context.Context) (event.IdempotencyToken, error) 
 func (s Store) ReserveTicket(ctx context.Context, name string, duration time.Duration) (event.IdempotencyToken, error) {
 	err := checkName(ctx, name)
 	if err == nil {
-		_, _, err = s.authorizeWrite(ctx, service.CursorWrite{Name: name})
+		_, err = s.authorizeWrite(ctx, service.CursorWrite{Name: name})
 	}
 	switch {
 	case err != nil:
@@ -140,13 +140,16 @@ func (s Store) checkTicket(ctx context.Context, ticket event.IdempotencyToken) e
 // stale if the cursor changes after the check, and its one condition stays free for the caller.
 func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (written service.Cursor, err error) {
 	written = service.Cursor{Name: write.Name, NextOffset: write.NextOffset, KafkaMetadata: write.KafkaMetadata}
-	current, owner, err := s.authorizeWrite(ctx, write)
-	if written.Owner = owner; err != nil {
+	if written.Owner, err = s.authorizeWrite(ctx, write); err != nil {
 		return written, err
 	}
 	if write.RemovesKafkaOffset || write.Owner != nil {
+		current, err := s.GetCursor(ctx, write.Name)
+		if err != nil && !errors.Is(err, problem.NotFound) {
+			return written, err
+		}
 		if write.RemovesKafkaOffset {
-			written.NextOffset, write.IsDeletion = current.NextOffset, current.Version == 0
+			written.NextOffset, write.IsDeletion = current.NextOffset, err != nil
 		}
 		// A change of only the owner is no commit of an offset. `cursors set-owner` is conditional, and may repeat the owner.
 		isOwnerChange := current.NextOffset == write.NextOffset && (written.Owner != current.Owner || write.ExpectedVersion != nil)
@@ -155,12 +158,16 @@ func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (
 			written.KafkaMetadata = current.KafkaMetadata
 		}
 	}
-	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence, Audit: buildAuditNote(ctx, write, current, written)}
+	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence}
 	if write.ExpectedVersion != nil {
 		change.Condition = event.StateCondition{Key: change.Key, Version: *write.ExpectedVersion}
 	}
 	if write.RequiresNoConsumers {
 		// If the version matches now, the ticket refuses the write after a later change, so the condition is free for the group's entry.
+		current, err := s.GetCursor(ctx, write.Name)
+		if err != nil && !errors.Is(err, problem.NotFound) {
+			return written, err
+		}
 		if group, _, _ := ParseName(write.Name); current.Version == change.Condition.Version {
 			change.Condition = event.StateCondition{Key: logstate.KafkaGroupPrefix + group}
 		}

@@ -11,49 +11,39 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
-// authorizeWrite returns the cursor before write, and the owner that it has afterwards. current is zero
-// for a new cursor, and for a plain save in a cluster without credentials, which needs no read.
-func (s Store) authorizeWrite(ctx context.Context, write service.CursorWrite) (current service.Cursor, owner string, err error) {
+// authorizeWrite returns the owner that the cursor has after write.
+func (s Store) authorizeWrite(ctx context.Context, write service.CursorWrite) (owner string, err error) {
 	grant := auth.GetGrant(ctx)
-	if grant != nil || write.IsDeletion || write.IsAudited || write.RemovesKafkaOffset || write.Owner != nil {
-		if current, err = s.GetCursor(ctx, write.Name); err != nil && !errors.Is(err, problem.NotFound) {
-			return current, "", err
-		}
-	}
-	if owner, err = s.findOwner(ctx, grant, write, current); err == nil {
+	if owner, err = s.findOwner(ctx, grant, write); err == nil {
 		err = grant.AuthorizeCursorOwner(write.Name, owner)
 	}
-	if err != nil || write.Owner == nil || *write.Owner == owner {
-		return current, owner, err
-	}
-	return current, *write.Owner, s.authorizeOwnerChange(grant, write.Name, *write.Owner)
-}
-
-func (s Store) authorizeOwnerChange(grant *auth.Grant, name, owner string) error {
 	switch {
+	case err != nil || write.Owner == nil || *write.Owner == owner:
+		return owner, err
 	case !grant.IsAdmin():
-		return problem.Errorf(problem.Forbidden, "changing the owner of cursor %q needs the scope admin; omit owner", name)
-	case owner == "":
-		return nil
+		return "", problem.Errorf(problem.Forbidden, "changing the owner of cursor %q needs the scope admin; omit owner", write.Name)
+	case *write.Owner == "":
+		return "", nil
 	case grant == nil:
-		return problem.Errorf(problem.InvalidRequest, "owner is set, but a cluster without credentials has no tokens; see `quorlog init`")
+		return "", problem.Errorf(problem.InvalidRequest, "owner is set, but a cluster without credentials has no tokens; see `quorlog init`")
 	case s.GetFeatureLevel() < wire.FeatureLevel2:
-		return problem.Errorf(problem.InvalidRequest, "a cursor's owner needs feature level 2; upgrade the members that `quorlog status` names")
+		return "", problem.Errorf(problem.InvalidRequest, "a cursor's owner needs feature level 2; upgrade the members that `quorlog status` names")
 	}
-	if err := auth.ValidateName("owner", owner); err != nil {
-		return problem.Convert(err, problem.InvalidRequest)
+	if err := auth.ValidateName("owner", *write.Owner); err != nil {
+		return "", problem.Convert(err, problem.InvalidRequest)
 	}
-	return nil
+	return *write.Owner, nil
 }
 
 // findOwner returns the owner of an existing cursor, or the one that grant would give a new cursor.
 // A cursor without an owner never gets one by being moved, because several tokens may share it.
-func (s Store) findOwner(ctx context.Context, grant *auth.Grant, write service.CursorWrite, current service.Cursor) (string, error) {
-	switch {
-	case grant == nil:
+func (s Store) findOwner(ctx context.Context, grant *auth.Grant, write service.CursorWrite) (string, error) {
+	if grant == nil {
 		return "", nil
-	case current.Version != 0:
-		return current.Owner, nil
+	}
+	switch current, err := s.GetCursor(ctx, write.Name); {
+	case !errors.Is(err, problem.NotFound):
+		return current.Owner, err
 	case s.GetFeatureLevel() < wire.FeatureLevel2:
 		return "", nil
 	case write.ListGroup == nil:

@@ -103,7 +103,7 @@ func TestGroupAttachmentsAreReadOnlyOnRequestAndCopiedInParts(t *testing.T) {
 	log, ctx := &testLog{}, t.Context()
 	leader, _ := startReplica(t, log, t.TempDir(), nil)
 	stored := Attach([]byte{1}, bytes.Repeat([]byte{7}, MaxGroupAttachmentBytes))
-	if err := leader.putState(ctx, KafkaGroupPrefix+"0", stored); err == nil {
+	if err := leader.PutState(ctx, KafkaGroupPrefix+"0", stored); err == nil {
 		t.Fatal("an attachment was written at feature level 1")
 	}
 	log.mutex.Lock()
@@ -113,7 +113,7 @@ func TestGroupAttachmentsAreReadOnlyOnRequestAndCopiedInParts(t *testing.T) {
 	log.changed.Notify()
 	_, err := leader.ListState(ctx, KafkaGroupPrefix)
 	for index := range groupCount {
-		err = errors.Join(err, leader.putState(ctx, fmt.Sprint(KafkaGroupPrefix, index), stored))
+		err = errors.Join(err, leader.PutState(ctx, fmt.Sprint(KafkaGroupPrefix, index), stored))
 	}
 	listed, listError := leader.ListState(ctx, KafkaGroupPrefix)
 	entry, getError := leader.GetEntry(ctx, KafkaGroupPrefix+"0")
@@ -125,14 +125,14 @@ func TestGroupAttachmentsAreReadOnlyOnRequestAndCopiedInParts(t *testing.T) {
 		t.Errorf("the values have %d, %d and %d bytes, expected 1, 1 and %d", len(listed[0].Value), len(entry.Value), len(whole.Value), len(stored))
 	}
 	for expectedCount := groupCount; expectedCount >= groupCount-1; expectedCount-- {
-		copied, err := NewClient(frameLimitedUplink{leader.uplink}, "voter-2", getMaxFeatureLevel).FetchSnapshot(ctx)
+		copied, err := NewClient(frameLimitedUplink{leader.uplink}).FetchSnapshot(ctx)
 		if err != nil {
 			t.Fatal(err)
 		}
 		if entries := copied.List(""); len(entries) != expectedCount || !bytes.Equal(entries[expectedCount-1].Value, stored) {
 			t.Errorf("the copy has %d entries, expected %d with their attachments", len(entries), expectedCount)
 		}
-		if err := leader.putState(ctx, KafkaGroupPrefix+"0", nil); err != nil {
+		if err := leader.PutState(ctx, KafkaGroupPrefix+"0", nil); err != nil {
 			t.Fatal(err)
 		}
 	}

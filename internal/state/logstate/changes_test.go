@@ -29,7 +29,7 @@ func TestListChangesReturnsLaterWritesOfOnePrefixAlsoAfterARestart(t *testing.T)
 	}
 	var indexes []event.Index
 	for index, key := range []string{"token/a", "token/b"} {
-		if err := errors.Join(client.putState(t.Context(), key, []byte{1}), client.putState(t.Context(), "cursor/a", []byte{1})); err != nil {
+		if err := errors.Join(client.PutState(t.Context(), key, []byte{1}), client.PutState(t.Context(), "cursor/a", []byte{1})); err != nil {
 			t.Fatal(err)
 		}
 		indexes = append(indexes, expectChanges(0, []string{"token/a", "token/b"}[:index+1]...))

@@ -21,19 +21,20 @@ type Uplink interface {
 
 // Client reads and writes the replicated state from any member. Each call is linearizable, and
 // takes at most service.DefaultTimeout.
-type Client struct {
-	uplink          Uplink
-	memberName      string
-	getFeatureLevel func() wire.FeatureLevel
+type Client struct{ uplink Uplink }
+
+// NewClient returns a Client, which is safe for concurrent use.
+func NewClient(uplink Uplink) *Client { return &Client{uplink: uplink} }
+
+// PutState deletes the key if value is nil. After any error but problem.OutcomeUnknown, the write
+// never takes effect.
+func (c *Client) PutState(ctx context.Context, key string, value []byte) error {
+	_, err := c.WriteState(ctx, service.StateWrite{Key: key, Value: value})
+	return err
 }
 
-// NewClient returns a Client, which is safe for concurrent use. Its audit notes name memberName.
-func NewClient(uplink Uplink, memberName string, getFeatureLevel func() wire.FeatureLevel) *Client {
-	return &Client{uplink: uplink, memberName: memberName, getFeatureLevel: getFeatureLevel}
-}
-
-// WriteState returns the key's new version, or problem.VersionConflict if the condition did not hold.
-// After any error but problem.OutcomeUnknown, the write never takes effect.
+// WriteState is PutState with a condition. It returns the key's new version, or
+// problem.VersionConflict if the condition did not hold.
 func (c *Client) WriteState(ctx context.Context, write service.StateWrite) (version event.Index, err error) {
 	if err := validateWrite(write); err != nil {
 		return 0, err
@@ -78,14 +79,11 @@ func (c *Client) IssueTicket(ctx context.Context) (event.IdempotencyToken, error
 // WriteRecord is one attempt of WriteState. After problem.StaleTicket no copy of record has taken
 // effect or ever will.
 func (c *Client) WriteRecord(ctx context.Context, record event.ControlRecord) (event.Index, error) {
+	request := wire.Encoder{Buffer: []byte{operationWrite}}
+	record.Encode(&request)
 	var reply []byte
-	var err error
-	if record.Audit, err = c.completeAuditNote(ctx, record.Audit); err == nil {
-		err = auth.GetGrant(ctx).RequireLease()
-	}
+	err := auth.GetGrant(ctx).RequireLease()
 	if err == nil {
-		request := wire.Encoder{Buffer: []byte{operationWrite}}
-		record.Encode(&request)
 		reply, err = c.uplink.CallState(ctx, request.Buffer)
 	}
 	decoder := wire.NewDecoder(reply)
@@ -97,7 +95,7 @@ func (c *Client) WriteRecord(ctx context.Context, record event.ControlRecord) (e
 	}
 	// Only these codes hold for all copies. After any other, an earlier copy may still commit.
 	switch failure := problem.Convert(err, problem.OutcomeUnknown); failure.Code {
-	case problem.StaleTicket, problem.VersionConflict, problem.TooLarge, problem.StorageFull, problem.InvalidRequest, problem.NotFound:
+	case problem.StaleTicket, problem.VersionConflict, problem.TooLarge, problem.InvalidRequest:
 		return 0, failure
 	default:
 		return 0, problem.Errorf(problem.OutcomeUnknown, "the write of %q was not acknowledged and may still take effect (%s); repeat it", record.Key, failure.Detail)

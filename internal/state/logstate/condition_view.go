@@ -17,8 +17,6 @@ type ConditionView struct {
 
 	machine         *Machine
 	versionedTopics map[string]bool
-	topicChanges    topicChanges
-	denseTopics     map[string]DenseTopic
 	hasRuns         bool
 	// getClusterID is nil unless a Replica has published the view. A leader knows its cluster's ID.
 	getClusterID func() event.ClusterID
@@ -27,7 +25,7 @@ type ConditionView struct {
 // GetConditionView returns the view at LogPosition.
 func (m *Machine) GetConditionView() *ConditionView {
 	return &ConditionView{
-		AppliedIndex: m.logPosition.Index, FeatureLevel: m.featureLevel, denseTopics: m.denseTopics, topicChanges: m.topicChanges,
+		AppliedIndex: m.logPosition.Index, FeatureLevel: m.featureLevel,
 		VersionMemoryBytes: m.versions.CountMemoryBytes(), machine: m, versionedTopics: m.versionedTopics, hasRuns: len(m.versions.ListRuns()) > 0,
 	}
 }

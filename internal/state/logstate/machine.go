@@ -18,7 +18,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
-	"github.com/quorlog/quorlog/internal/state/audit"
 	"github.com/quorlog/quorlog/internal/state/keyversion"
 )
 
@@ -46,18 +45,12 @@ type Machine struct {
 	// versionedTopics is replaced and never modified, so a ConditionView may read it without a lock.
 	versionedTopics map[string]bool
 	versions        keyversion.Store
-	topicChanges    topicChanges
-	// denseTopics is replaced and never modified too.
-	denseTopics map[string]DenseTopic
 	// unregisteredTopics is empty below feature level 4.
 	unregisteredTopics unregisteredTopics
 	// trim is the decoded entry of TrimKey.
 	trim Trim
-	// trail is empty below feature level 4.
-	trail audit.Trail
-	// summary and denseNodes are reusable memory for Apply.
-	summary    event.PartitionSummary
-	denseNodes denseNodes
+	// summary is reusable memory for Apply.
+	summary event.PartitionSummary
 }
 
 // NewMachine returns the state of a log that has no control record through log position.
@@ -112,10 +105,6 @@ func (m *Machine) Apply(batch event.Batch) error {
 	if err := m.summary.Decode(batch); err != nil {
 		return err
 	}
-	defer m.denseNodes.reset()
-	if err := m.denseNodes.decodeBatch(batch); err != nil {
-		return err
-	}
 	versionChanges, cursorMoves, err := batch.DecodeStateChanges(nil, nil)
 	if err != nil {
 		return err
@@ -132,15 +121,12 @@ func (m *Machine) Apply(batch event.Batch) error {
 			m.unregisteredTopics.addAllNames()
 		}
 	}
-	m.trail.AdvanceTime(m.logPosition.Timestamp)
 	m.registerTopics(batch)
 	m.countEvents(batch)
-	m.addDenseNodes()
 	m.applyStateChanges(versionChanges, cursorMoves)
 	for _, record := range records {
 		if !m.IsDecided(record.Ticket) && validateWrite(record.StateWrite) == nil {
 			m.results.add(record.Ticket.Nonce, result{verdict: m.applyRecord(record), index: m.logPosition.Index})
-			m.updateDenseTopic(record.Key)
 		}
 	}
 	return nil
@@ -156,25 +142,15 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 	if exists {
 		modificationIndex = current.Version
 	}
-	note := m.selectAuditNote(record.StateWrite, exists)
-	value, isPermitted := m.resolveTopicWrite(record.StateWrite)
 	switch {
 	case m.entries[record.Condition.Key].Version != record.Condition.Version:
 		return verdictConditionFailed
 	case modificationIndex > record.Ticket.BaseIndex:
 		return verdictSuperseded
-	case !isPermitted, record.Key == TrimKey && !m.permitsTrim(record.Value), !exists && m.unregisteredTopics.forbidsWrite(record.StateWrite):
+	case record.Key == TrimKey && !m.permitsTrim(record.Value), m.unregisteredTopics.forbidsWrite(record.StateWrite):
 		return verdictConditionFailed
-	case m.isDeletedCommit(record.StateWrite):
-		return verdictTopicDeleted
-	case note != nil && !m.hasAuditRoom(record.StateWrite, exists):
-		return verdictOverAuditQuota
 	}
-	stored := m.storeEntry(service.StateEntry{Key: record.Key, Value: value, Version: m.logPosition.Index}, !exists && record.Value != nil)
-	if note != nil && stored == verdictApplied {
-		m.trail.AddNote(note, m.logPosition.Timestamp, m.getAuditPoolBytes())
-	}
-	switch {
+	switch stored := m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.logPosition.Index}, !exists && record.Value != nil); {
 	case stored != verdictApplied:
 		return stored
 	case record.Key == TrimKey:
@@ -182,8 +158,8 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 	case !exists:
 		m.startCountingCreated(record.Key)
 		m.addVersionedTopic(record.Key)
-	case strings.HasPrefix(record.Key, TopicPrefix):
-		m.applyTopicChange(record.Key)
+	case record.Value == nil && strings.HasPrefix(record.Key, TopicPrefix):
+		delete(m.topicEnds, strings.TrimPrefix(record.Key, TopicPrefix))
 	}
 	return verdictApplied
 }

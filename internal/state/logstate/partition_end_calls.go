@@ -58,7 +58,7 @@ func (f EndFinder) callLeader(ctx context.Context, names []string) (results []se
 	logEnd, logStart := event.Offset(decoder.ReadUvarint()), event.Offset(decoder.ReadUvarint())
 	for i := range names {
 		results = append(results, decodeTopicEnds(decoder, logEnd))
-		results[i].LogStart, results[i].Generation = logStart, decoder.ReadUvarint()
+		results[i].LogStart = logStart
 	}
 	return results, decoder.Finish()
 }
@@ -81,9 +81,7 @@ func (s Server) servePartitionEnds(ctx context.Context, decoder *wire.Decoder) (
 		reply.PutUvarint(uint64(machine.LogPosition().EndOffset))
 		reply.PutUvarint(uint64(machine.trim.Last.EndOffset))
 		for _, name := range names {
-			ends := machine.GetTopicEnds(name)
-			encodeTopicEnds(&reply, ends)
-			reply.PutUvarint(ends.Generation)
+			encodeTopicEnds(&reply, machine.GetTopicEnds(name))
 		}
 		return reply.Buffer
 	})

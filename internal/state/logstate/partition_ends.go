@@ -13,27 +13,17 @@ import (
 // topicEnds is service.TopicEnds for a registered topic. From feature level 4 a Machine has one for each.
 type topicEnds struct {
 	partitionCount int
-	generation     uint64
 	countedFrom    event.Offset
 	partitions     []service.PartitionEnd
-	// isDense means that the topic has dense offsets. roots then omits only partitions without an event, at its end.
-	isDense bool
-	roots   []event.DenseRoots
 }
 
 // restartCount follows events of which no summary has the partitions. All of those precede offset.
-func (t *topicEnds) restartCount(offset event.Offset) {
-	if !t.isDense {
-		t.countedFrom, t.partitions = offset, nil
-	}
-}
+func (t *topicEnds) restartCount(offset event.Offset) { t.countedFrom, t.partitions = offset, nil }
 
 // startCounting follows the registration of the topic with key, or the rise to feature level 4.
 func (m *Machine) startCounting(key string, countedFrom event.Offset) {
 	if registered, err := DecodeTopic(m.entries[key]); err == nil && m.featureLevel >= wire.FeatureLevel4 {
-		ends := &topicEnds{partitionCount: registered.PartitionCount, generation: registered.Generation, isDense: registered.HasDenseOffsets && !registered.IsDeleted}
-		ends.restartCount(countedFrom)
-		m.topicEnds[strings.Clone(registered.Name)] = ends
+		m.topicEnds[strings.Clone(registered.Name)] = &topicEnds{partitionCount: registered.PartitionCount, countedFrom: countedFrom}
 	}
 }
 
@@ -46,11 +36,11 @@ func (m *Machine) startCountingAll(countedFrom event.Offset) {
 	}
 }
 
-// startCountingCreated follows a record that has created key. A topic beyond event.MaxAutomaticTopics, or in unregisteredTopics, may have earlier events.
+// startCountingCreated follows a record that has created key. Beyond event.MaxAutomaticTopics, a topic may have earlier events.
 func (m *Machine) startCountingCreated(key string) {
 	switch {
 	case !strings.HasPrefix(key, TopicPrefix):
-	case m.usages[findNamespace(TopicPrefix)].keyCount > event.MaxAutomaticTopics, m.unregisteredTopics.mayContain(key[len(TopicPrefix):]):
+	case m.usages[findNamespace(TopicPrefix)].keyCount > event.MaxAutomaticTopics:
 		m.startCounting(key, m.logPosition.EndOffset)
 	default:
 		m.startCounting(key, 0)
@@ -64,7 +54,7 @@ func (m *Machine) countEvents(batch event.Batch) {
 	}
 	for _, summary := range m.summary.Topics {
 		switch ends := m.topicEnds[summary.Topic]; {
-		case ends == nil || ends.isDense:
+		case ends == nil:
 		case summary.PartitionCount != 0 && summary.PartitionCount != ends.partitionCount:
 			// The leader had a checkpoint of another history, and had not yet compared it with its log.
 			ends.restartCount(batch.EndOffset())
@@ -104,7 +94,7 @@ func (m *Machine) restartCounts(batch event.Batch) {
 func (m *Machine) GetTopicEnds(name string) service.TopicEnds {
 	result := service.TopicEnds{LogStart: m.trim.Last.EndOffset, LogEnd: m.logPosition.EndOffset, CountedFrom: m.logPosition.EndOffset}
 	if ends := m.topicEnds[name]; ends != nil {
-		result.Generation, result.CountedFrom, result.Partitions = ends.generation, ends.countedFrom, ends.partitions
+		result.CountedFrom, result.Partitions = ends.countedFrom, ends.partitions
 	}
 	return result
 }
@@ -132,11 +122,10 @@ func decodeTopicEnds(decoder *wire.Decoder, logEnd event.Offset) service.TopicEn
 	return ends
 }
 
-// encodeAllTopicEnds writes the ends and the roots of each registered topic, sorted by name, and nothing below feature level 4.
+// encodeAllTopicEnds writes the ends of each registered topic, sorted by name, and nothing below feature level 4.
 func (m *Machine) encodeAllTopicEnds(encoder *wire.Encoder) {
 	for _, name := range slices.Sorted(maps.Keys(m.topicEnds)) {
 		encodeTopicEnds(encoder, m.GetTopicEnds(name))
-		m.topicEnds[name].encodeRoots(encoder)
 	}
 }
 
@@ -148,8 +137,6 @@ func (m *Machine) decodeAllTopicEnds(decoder *wire.Decoder) {
 		if count := len(decoded.Partitions); count != 0 && count != ends.partitionCount {
 			decoder.Failf("topic %q has the ends of %d partitions, expected %d", name, count, ends.partitionCount)
 		}
-		if ends.countedFrom, ends.partitions = decoded.CountedFrom, decoded.Partitions; ends.isDense {
-			m.decodeRoots(decoder, name, ends)
-		}
+		ends.countedFrom, ends.partitions = decoded.CountedFrom, decoded.Partitions
 	}
 }

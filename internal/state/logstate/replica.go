@@ -213,10 +213,6 @@ func (r *Replica) applyBatches(machine *Machine, batches []event.Batch) (isIntac
 		r.replayBytes += len(batches[i]) + batchOverheadBytes
 	}
 	if len(batches) > 0 && machine == r.machine {
-		// The leader orders events of a changed topic once the view has the change.
-		if machine.topicChanges.lastIndex >= batches[0].Index() {
-			r.partitionCounts.Clear()
-		}
 		r.publishConditionViewLocked()
 	}
 	return true

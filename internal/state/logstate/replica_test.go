@@ -12,7 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
@@ -88,7 +87,7 @@ func startReplica(t *testing.T, log *testLog, directory string, leader *Client) 
 		group.Wait()
 	}
 	t.Cleanup(stop)
-	return NewClient(testUplink{Server{Replica: replica, Confirmer: log, Submit: log.submitRecord}, log}, "voter-1", getMaxFeatureLevel), stop
+	return NewClient(testUplink{Server{Replica: replica, Confirmer: log, Submit: log.submitRecord}, log}), stop
 }
 
 // writeCheckpointedLog returns a log in which cursor/a has value, and a directory with its checkpoint.
@@ -97,7 +96,7 @@ func writeCheckpointedLog(t *testing.T, value string, writeCount int) (log *test
 	client, stop := startReplica(t, log, directory, nil)
 	defer stop()
 	for range writeCount {
-		if err := client.putState(t.Context(), "cursor/a", []byte(value)); err != nil {
+		if err := client.PutState(t.Context(), "cursor/a", []byte(value)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -153,7 +152,7 @@ func TestEmptyVoterCopiesSnapshotInsteadOfTheLog(t *testing.T) {
 	leader, _ := startReplica(t, log, directory, nil)
 	client, _ := startReplica(t, log, t.TempDir(), leader)
 	expectState(t, client, "saved")
-	if err := client.putState(t.Context(), "cursor/a", []byte("later")); err != nil {
+	if err := client.PutState(t.Context(), "cursor/a", []byte("later")); err != nil {
 		t.Fatal(err)
 	}
 	expectState(t, client, "later")
@@ -162,7 +161,7 @@ func TestEmptyVoterCopiesSnapshotInsteadOfTheLog(t *testing.T) {
 func TestContendedWritesSucceedAndInvalidOnesFail(t *testing.T) {
 	client, _ := startReplica(t, &testLog{}, t.TempDir(), nil)
 	expectResult := func(key string, value []byte, expected error) {
-		if err := client.putState(t.Context(), key, value); !errors.Is(err, expected) {
+		if err := client.PutState(t.Context(), key, value); !errors.Is(err, expected) {
 			t.Errorf("PutState of %.20q returned %v, expected %v", key, err, expected)
 		}
 	}
@@ -186,11 +185,4 @@ func TestEmptyVoterCopiesSnapshotInsteadOfAShortArchivedLog(t *testing.T) {
 	leader, _ := startReplica(t, log, directory, nil)
 	client, _ := startReplica(t, log, t.TempDir(), leader)
 	expectState(t, client, "saved")
-}
-
-func getMaxFeatureLevel() wire.FeatureLevel { return wire.MaxFeatureLevel }
-
-func (c *Client) putState(ctx context.Context, key string, value []byte) error {
-	_, err := c.WriteState(ctx, event.StateWrite{Key: key, Value: value})
-	return err
 }

@@ -1,12 +1,10 @@
 package logstate
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
-	"github.com/quorlog/quorlog/internal/state/audit"
 )
 
 // maxResults covers the resends of a 5 s outage at over 3,000 writes a second.
@@ -20,10 +18,8 @@ const (
 	verdictSuperseded
 	verdictConditionFailed
 	verdictOverQuota
-	// verdictOverAttachmentQuota and the later ones need feature level 4.
+	// verdictOverAttachmentQuota needs feature level 4.
 	verdictOverAttachmentQuota
-	verdictOverAuditQuota
-	verdictTopicDeleted
 	verdictCount
 )
 
@@ -67,12 +63,6 @@ func (w *resultWindow) getResult(record event.ControlRecord) (event.Index, error
 		return 0, problem.Errorf(problem.StaleTicket, "%q may have changed since this write began; retry with a new ticket", record.Key)
 	case found.verdict == verdictConditionFailed:
 		return 0, problem.Errorf(problem.VersionConflict, "%q does not have version %d; read it again", record.Condition.Key, record.Condition.Version)
-	case found.verdict == verdictTopicDeleted:
-		return 0, problem.Errorf(problem.NotFound, "the offset of cursor %q belongs to a deleted topic; create topic %q if it does not exist, and use an offset from its first_offset on",
-			strings.TrimPrefix(record.Key, CursorPrefix), GetCursorTopic(record.Key))
-	case found.verdict == verdictOverAuditQuota:
-		// A copy that is sent after a change of the cursor may lack the note of the first.
-		return 0, audit.NewRefusal(cmp.Or(record.Audit, &event.AuditNote{Action: "a write", Target: record.Key}))
 	case found.verdict == verdictOverAttachmentQuota:
 		prefix := namespaces[findNamespace(record.Key)]
 		return 0, problem.Errorf(problem.TooLarge, "with the attachment of %q, those under %q would exceed their limit of %d bytes; delete unused ones",

@@ -26,19 +26,13 @@ import (
 //	operationSnapshotPart u8 | log position | byte offset uvarint
 //	                                        up to snapshotPartBytes of that snapshot (feature level 4)
 //	operationFindPartitionEnds u8 | topic bytes...
-//	                                        log end uvarint | log start uvarint | (topic ends | generation uvarint)... (wire version 4)
+//	                                        log end uvarint | log start uvarint | topic ends... (wire version 4)
 //	operationReserve u8 | key bytes | nonce u64 | duration ns uvarint
 //	                                        empty (feature level 4)
 //	operationGetKeyVersion u8 | topic bytes | key bytes
 //	                                        version uvarint | offset uvarint, or empty unless the topic is versioned (feature level 4)
 //	operationReadRun u8 | keyversion.Run | byte offset uvarint
 //	                                        the result of Run.ReadChunk (feature level 4)
-//	operationReadAudit u8 | service.AuditQuery JSON
-//	                                        service.AuditPage JSON (feature level 4)
-//	operationFindDenseForests u8 | (topic bytes | partition uvarint)...
-//	                                        log start uvarint | log end uvarint | (is dense bool | generation uvarint | event.DenseRoots)... (feature level 4)
-//	operationFindDenseOffsets u8 | (topic bytes | partition uvarint | offset uvarint)...
-//	                                        (service.DenseStatus u8 | dense offset uvarint)... (feature level 4)
 const (
 	operationWrite uint8 = iota + 1
 	operationGet
@@ -53,9 +47,6 @@ const (
 	operationReserve
 	operationGetKeyVersion
 	operationReadRun
-	operationReadAudit
-	operationFindDenseForests
-	operationFindDenseOffsets
 )
 
 // listOperations has the operation for each budget.ListClass.MaxListBytes.
@@ -71,7 +62,6 @@ type Caller interface {
 type Server struct {
 	Replica   *Replica
 	Confirmer service.CommitConfirmer
-	Log       RecentLog
 	// Submit queues a record for the log.
 	Submit func(event.ControlRecord) error
 }
@@ -85,16 +75,10 @@ func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
 		return s.Replica.serveRunChunk(ctx, decoder)
 	case operationGetKeyVersion:
 		return s.serveKeyVersion(ctx, decoder)
-	case operationReadAudit:
-		return s.serveAuditPage(ctx, decoder.GetRemaining())
 	case operationReserve:
 		return s.serveReservation(ctx, decoder)
 	case operationFindPartitionEnds:
 		return s.servePartitionEnds(ctx, decoder)
-	case operationFindDenseForests:
-		return s.serveDenseForests(ctx, decoder)
-	case operationFindDenseOffsets:
-		return s.serveDenseOffsets(ctx, decoder)
 	case operationListChanges:
 		query := decodeChangeQuery(decoder)
 		if err := decoder.Finish(); err != nil {
@@ -138,9 +122,6 @@ func (s Server) serveWrite(ctx context.Context, record event.ControlRecord) ([]b
 	// A voter of v0.3.0 would charge the attachment to another quota.
 	if _, attachment := detachFromKey(record.Key, record.Value); attachment != nil && level < wire.FeatureLevel4 {
 		return nil, problem.Errorf(problem.Lagging, "the attachment of %q needs feature level 4, and the leader's state has level %d; retry later", record.Key, level)
-	}
-	if err := s.waitForAuditLevel(ctx, record); err != nil {
-		return nil, err
 	}
 	if err := s.Replica.reservations.beginWrite(ctx, &record); err != nil {
 		return nil, err

@@ -26,9 +26,9 @@ func TestOnlyALargeListHoldsALargeSlot(t *testing.T) {
 	client, _ := startReplica(t, &testLog{}, t.TempDir(), nil)
 	const paddingBytes = 250
 	const largeCount = budget.SmallListBytes/paddingBytes + 1
-	err := client.putState(t.Context(), "cursor/small", []byte{1})
+	err := client.PutState(t.Context(), "cursor/small", []byte{1})
 	for index := range 8 * largeCount {
-		err = errors.Join(err, client.putState(t.Context(), fmt.Sprintf("cursor/%s-%d", map[bool]string{true: "large", false: "other"}[index < largeCount], index), []byte(strings.Repeat("x", paddingBytes))))
+		err = errors.Join(err, client.PutState(t.Context(), fmt.Sprintf("cursor/%s-%d", map[bool]string{true: "large", false: "other"}[index < largeCount], index), []byte(strings.Repeat("x", paddingBytes))))
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -42,7 +42,7 @@ func TestOnlyALargeListHoldsALargeSlot(t *testing.T) {
 		{client, "cursor/small", 1, 0},
 		{client, "cursor/large", largeCount, 1},
 		{client, "cursor/", 8*largeCount + 1, 8},
-		{NewClient(previousReleaseUplink{client.uplink}, "gateway-1", getMaxFeatureLevel), "cursor/large", largeCount, 8},
+		{NewClient(previousReleaseUplink{client.uplink}), "cursor/large", largeCount, 8},
 	} {
 		_, err := backend.RunList(t.Context(), test.prefix, func(ctx context.Context) (any, error) {
 			entries, err := test.client.ListState(ctx, test.prefix)

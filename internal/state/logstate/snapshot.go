@@ -4,7 +4,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
-	"github.com/quorlog/quorlog/internal/state/audit"
 	"github.com/quorlog/quorlog/internal/state/keyversion"
 )
 
@@ -13,7 +12,7 @@ import (
 //
 //	version u8 | log position | 256 deletion indexes uvarint | entries | evicted index uvarint |
 //	result count uvarint | (nonce u64, verdict u8, index uvarint)... in log order |
-//	from level 4: unregistered topics bytes | audit.Trail | topic ends... | keyversion.Store, if a topic is versioned
+//	from level 4: unregistered topics bytes | topic ends... | keyversion.Store, if a topic is versioned
 func (m *Machine) Encode() []byte {
 	var encoder wire.Encoder
 	encoder.PutUint8(uint8(m.featureLevel))
@@ -32,7 +31,6 @@ func (m *Machine) Encode() []byte {
 	}
 	if m.featureLevel >= wire.FeatureLevel4 {
 		encoder.PutBytes(m.unregisteredTopics)
-		m.trail.Encode(&encoder)
 	}
 	m.encodeAllTopicEnds(&encoder)
 	m.encodeVersions(&encoder)
@@ -76,9 +74,7 @@ func Decode(snapshot []byte) (*Machine, error) {
 	m.trim = FindTrim(m.entries[TrimKey])
 	if level >= wire.FeatureLevel4 {
 		m.unregisteredTopics = decodeUnregisteredTopics(decoder)
-		m.trail = audit.Decode(decoder, m.logPosition.Timestamp)
 	}
-	m.findTopicChanges()
 	m.decodeAllTopicEnds(decoder)
 	m.decodeVersions(decoder)
 	if err := decoder.Finish(); err != nil {

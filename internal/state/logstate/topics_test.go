@@ -98,30 +98,3 @@ func TestTopicWithEventsFromBeforeLevel4CannotBecomeVersioned(t *testing.T) {
 		m.commitRecords(expected, m.newRecord(TopicPrefix+"payments", EncodeTopic(service.Topic{PartitionCount: 1, IsVersioned: true})))
 	}
 }
-
-// wrong-2240. The batch has no summary, and its reserved name leaves room in the registry.
-func TestTopicOfAnUnlistedEventStartsBeforeThatEvent(t *testing.T) {
-	for _, isCreated := range []bool{false, true} {
-		m := newTestMachine(t)
-		draft := event.UnencodedBatch{Term: 1, FeatureLevel: wire.FeatureLevel4}
-		if err := m.Apply(draft.Encode(event.CodecNone).AttachTo(m.LogPosition())); err != nil {
-			t.Fatal(err)
-		}
-		names := []string{"__consumer_offsets"}
-		for number := range event.MaxAutomaticTopics - 1 {
-			names = append(names, fmt.Sprint("scans-", number))
-		}
-		m.commitEvents(append(names, "payments")...)
-		endOffset, expected := m.LogPosition().EndOffset, service.Topic{PartitionCount: service.DefaultPartitionCount}
-		if isCreated {
-			m.commitRecords(problem.VersionConflict, m.newRecord(TopicPrefix+"payments", EncodeTopic(service.Topic{PartitionCount: 1, FirstOffset: endOffset})))
-			m.commitRecords(nil, m.newTopicCreation("payments", expected.PartitionCount))
-		} else {
-			m.commitEvents("payments")
-		}
-		m.expectValue(TopicPrefix+"payments", EncodeTopic(expected))
-		if countedFrom := m.GetTopicEnds("payments").CountedFrom; countedFrom < endOffset {
-			t.Errorf("the counts claim to start at offset %d, expected at least %d", countedFrom, endOffset)
-		}
-	}
-}

@@ -32,18 +32,14 @@ func (u *unregisteredTopics) addName(name string) {
 
 func (u *unregisteredTopics) addAllNames() { *u = bytes.Repeat([]byte{0xff}, unregisteredTopicBytes) }
 
-func (u unregisteredTopics) mayContain(name string) bool {
-	index, mask := locateTopicBit(name)
-	return len(u) > 0 && u[index]&mask != 0
-}
-
-// forbidsWrite reports whether write creates a topic that may have events already, which would lack its versions or dense offsets, or precede its FirstOffset.
+// forbidsWrite reports whether write creates a versioned topic that may have events already, which would have no versions.
 func (u unregisteredTopics) forbidsWrite(write event.StateWrite) bool {
 	if len(u) == 0 || !strings.HasPrefix(write.Key, TopicPrefix) {
 		return false
 	}
 	created, err := DecodeTopic(service.StateEntry{Key: write.Key, Value: write.Value})
-	return err == nil && (created.IsVersioned || created.HasDenseOffsets || created.FirstOffset > 0) && u.mayContain(created.Name)
+	index, mask := locateTopicBit(created.Name)
+	return err == nil && created.IsVersioned && u[index]&mask != 0
 }
 
 func decodeUnregisteredTopics(decoder *wire.Decoder) unregisteredTopics {

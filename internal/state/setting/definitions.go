@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
-	"github.com/quorlog/quorlog/internal/state/audit"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
@@ -26,11 +25,10 @@ type definition struct {
 
 // definitions is sorted by name. The APIs, `quorlog config` and the dashboard list its entries.
 var definitions = []definition{
-	{audit.SizeSetting, strconv.Itoa(audit.DefaultSizeKiB), "The size in KiB of each of the five pools of the audit trail.", newIntegerNormalizer(audit.MinSizeKiB, audit.MaxSizeKiB)},
 	{LeaderZones, "", "The zones for the leader, in order of preference and separated by commas. Empty for any zone.", normalizeZones},
 	{Retention, retentionOff, "The age from which events are removed for good, such as 2557d, or off.", normalizeRetention},
 	{TrimGracePeriod, "7d", "How long the archive keeps the events that a trim has removed, and replaced checkpoints.", normalizePeriod},
-	{logstate.VersionTableSetting, strconv.Itoa(logstate.DefaultVersionTableKiB), "The size in KiB from which the recently changed keys of versioned topics move from memory to a file.", newIntegerNormalizer(1, logstate.MaxVersionTableKiB)},
+	{logstate.VersionTableSetting, strconv.Itoa(logstate.DefaultVersionTableKiB), "The size in KiB from which the recently changed keys of versioned topics move from memory to a file.", normalizeVersionTableSize},
 }
 
 // SplitZones returns the zones in a canonical value of LeaderZones.
@@ -58,13 +56,10 @@ func normalizeZones(value string) (string, error) {
 	return strings.Join(zones, ","), nil
 }
 
-// newIntegerNormalizer returns a definition.normalize for the integers from minimum to maximum.
-func newIntegerNormalizer(minimum, maximum int) func(string) (string, error) {
-	return func(value string) (string, error) {
-		parsed, err := strconv.Atoi(value)
-		if err != nil || parsed < minimum || parsed > maximum {
-			return "", fmt.Errorf("%.100q is not an integer from %d to %d", value, minimum, maximum)
-		}
-		return strconv.Itoa(parsed), nil
+func normalizeVersionTableSize(value string) (string, error) {
+	kibibytes, err := strconv.Atoi(value)
+	if err != nil || kibibytes < 1 || kibibytes > logstate.MaxVersionTableKiB {
+		return "", fmt.Errorf("%.100q is not an integer from 1 to %d", value, logstate.MaxVersionTableKiB)
 	}
+	return strconv.Itoa(kibibytes), nil
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quorlog/quorlog/internal/base/auth"
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -16,7 +14,7 @@ import (
 // State is the part of logstate.Client that a Store uses.
 type State interface {
 	ListState(ctx context.Context, prefix string) ([]service.StateEntry, error)
-	WriteState(ctx context.Context, write service.StateWrite) (event.Index, error)
+	PutState(ctx context.Context, key string, value []byte) error
 }
 
 // Store implements service.SettingStore.
@@ -59,9 +57,7 @@ func (s Store) SetSetting(ctx context.Context, name, value string) (service.Sett
 	if value != defined.defaultValue {
 		stored = append([]byte{}, value...)
 	}
-	note := auth.NewAuditNote(ctx, event.AuditSettingSet, name, "to %q", value)
-	_, err = s.State.WriteState(ctx, service.StateWrite{Key: logstate.SettingPrefix + name, Value: stored, Audit: note})
-	return defined.describe(value), err
+	return defined.describe(value), s.State.PutState(ctx, logstate.SettingPrefix+name, stored)
 }
 
 // ListLocal returns the settings in a voter's own copy of the state, which may be stale.

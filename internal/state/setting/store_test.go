@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -22,11 +21,11 @@ func (s fakeState) ListState(context.Context, string) (entries []service.StateEn
 	return entries, nil
 }
 
-func (s fakeState) WriteState(_ context.Context, write service.StateWrite) (event.Index, error) {
-	if s[write.Key] = write.Value; write.Value == nil {
-		delete(s, write.Key)
+func (s fakeState) PutState(_ context.Context, key string, value []byte) error {
+	if s[key] = value; value == nil {
+		delete(s, key)
 	}
-	return 0, nil
+	return nil
 }
 
 func newStore(state fakeState, role service.Role, level wire.FeatureLevel) Store {

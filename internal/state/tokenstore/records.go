@@ -3,9 +3,7 @@ package tokenstore
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -29,23 +27,20 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	if (record.RequiresRequestID || record.HasQuota()) && s.GetFeatureLevel() < wire.FeatureLevel4 {
 		return problem.Errorf(problem.InvalidRequest, "each of --max-rate, --max-bytes-rate and --require-request-id needs feature level 4; upgrade the members that `quorlog status` names")
 	}
-	listed, err := s.findRevokedRecord(ctx, record)
-	if err != nil {
+	if record.CreationIndex, err = s.findCreationIndex(ctx, record); err != nil {
 		return err
 	}
-	record.CreationIndex = listed.CreationIndex
-	note := buildAuditNote(ctx, record, listed)
-	err = s.writeRecord(ctx, record, note)
+	err = s.writeRecord(ctx, record)
 	// Without the index a revocation keeps the record's length, so a full store never refuses one for a listed token.
 	if errors.Is(err, problem.TooLarge) && record.CreationIndex != 0 {
 		record.CreationIndex = 0
-		err = s.writeRecord(ctx, record, note)
+		err = s.writeRecord(ctx, record)
 	}
 	for errors.Is(err, problem.TooLarge) {
 		if err := s.deleteObsoleteRecord(ctx); err != nil {
 			return err
 		}
-		err = s.writeRecord(ctx, record, note)
+		err = s.writeRecord(ctx, record)
 	}
 	if errors.Is(err, problem.VersionConflict) {
 		return nil
@@ -56,48 +51,21 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	return err
 }
 
-// findRevokedRecord returns the record that a revocation replaces, or zero. It is zero below feature level 4,
-// because a member of v0.3.0 would skip a revocation that has a creation index.
-func (s *Server) findRevokedRecord(ctx context.Context, record Record) (Record, error) {
+// findCreationIndex returns the index to store in record, or 0. A member of v0.3.0 would skip a revocation that has one.
+func (s *Server) findCreationIndex(ctx context.Context, record Record) (event.Index, error) {
 	if !record.IsRevoked || s.GetFeatureLevel() < wire.FeatureLevel4 {
-		return Record{}, nil
+		return 0, nil
 	}
 	entry, err := s.State.GetEntry(ctx, keyPrefix+record.ID.String())
 	if err != nil && !errors.Is(err, problem.NotFound) {
-		return Record{}, err
+		return 0, err
 	}
 	listed, _ := decodeEntry(entry) // An absent entry has version 0.
-	return listed, nil
+	return listed.CreationIndex, nil
 }
 
-// buildAuditNote returns nil for a repeated revocation. It takes the name of a revoked token from the list, not from the client.
-func buildAuditNote(ctx context.Context, record, listed Record) *event.AuditNote {
-	switch {
-	case !record.IsRevoked:
-		return auth.NewAuditNote(ctx, event.AuditTokenCreate, record.Name, "%s", describeClaims(record.Claims))
-	case listed.IsRevoked:
-		return nil
-	}
-	return auth.NewAuditNote(ctx, event.AuditTokenRevoke, listed.Name, "ID %s", record.ID)
-}
-
-func describeClaims(claims auth.Claims) string {
-	description := fmt.Sprintf("ID %s, scopes %v", claims.ID, claims.Scopes)
-	if !claims.ExpiresAt.IsZero() {
-		description += ", expires " + claims.ExpiresAt.Format(time.RFC3339)
-	}
-	for _, limit := range auth.FormatQuota(claims.Quota) {
-		description += ", " + limit
-	}
-	if claims.IsLimited() {
-		limits, _ := json.Marshal(claims.Limits) // It has only strings and a boolean.
-		description += ", limits " + string(limits)
-	}
-	return description
-}
-
-func (s *Server) writeRecord(ctx context.Context, record Record, note *event.AuditNote) error {
-	write := service.StateWrite{Key: keyPrefix + record.ID.String(), Value: record.encode(), Audit: note}
+func (s *Server) writeRecord(ctx context.Context, record Record) error {
+	write := service.StateWrite{Key: keyPrefix + record.ID.String(), Value: record.encode()}
 	if !record.IsRevoked {
 		// The key must be absent, or a delayed registration would undo a revocation.
 		write.Condition = event.StateCondition{Key: write.Key}

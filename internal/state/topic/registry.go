@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -17,70 +18,66 @@ import (
 
 // State is the part of logstate.Client that a Registry uses.
 type State interface {
-	ListChanges(ctx context.Context, query logstate.ChangeQuery) ([]service.StateEntry, event.Index, error)
+	GetEntry(ctx context.Context, key string) (service.StateEntry, error)
+	ListState(ctx context.Context, prefix string) ([]service.StateEntry, error)
 	WriteState(ctx context.Context, write service.StateWrite) (event.Index, error)
 }
 
 // Registry implements service.TopicRegistry, within the topic limit of each context's grant. It is safe for concurrent use.
 type Registry struct {
-	viewCache
+	state           State
 	log             service.CommitConfirmer
 	getFeatureLevel func() wire.FeatureLevel
+	// known maps names to service.Topic values. They are never stale, because a topic is neither changed nor deleted.
+	known sync.Map
 }
 
-// NewRegistry returns the Registry that is stored in state. reader is the member's source of events.
-func NewRegistry(state State, log service.CommitConfirmer, reader service.Reader, getFeatureLevel func() wire.FeatureLevel) *Registry {
-	registry := &Registry{viewCache: viewCache{state: state, reader: reader}, log: log, getFeatureLevel: getFeatureLevel}
-	registry.current.Store(&view{topics: map[string]viewedTopic{event.WholeLogTopic: {Topic: service.Topic{Name: event.WholeLogTopic, PartitionCount: 1}}}})
+var wholeLog = service.Topic{Name: event.WholeLogTopic, PartitionCount: 1}
+
+// NewRegistry returns the Registry that is stored in state.
+func NewRegistry(state State, log service.CommitConfirmer, getFeatureLevel func() wire.FeatureLevel) *Registry {
+	registry := &Registry{state: state, log: log, getFeatureLevel: getFeatureLevel}
+	registry.known.Store(wholeLog.Name, wholeLog)
 	return registry
-}
-
-func newNotFoundError(name string) error {
-	return problem.Errorf(problem.NotFound, "topic %q does not exist; `quorlog topics` and GET /v1/topics list those that do", name)
 }
 
 // GetTopic implements service.TopicRegistry.
 func (r *Registry) GetTopic(ctx context.Context, name string) (service.Topic, error) {
-	found, exists, err := r.findTopic(ctx, name)
-	if err == nil && (!exists || found.IsDeleted) {
-		return service.Topic{}, newNotFoundError(name)
+	if err := auth.GetGrant(ctx).AuthorizeTopic(name); err != nil {
+		return service.Topic{}, err
 	}
-	return found.Topic, err
-}
-
-// findTopic is refreshTopic that needs no leader for an existing topic while the member has a lease.
-func (r *Registry) findTopic(ctx context.Context, name string) (_ viewedTopic, exists bool, _ error) {
-	isCurrent := r.hasLease() || name == event.WholeLogTopic
-	if found, exists := r.current.Load().topics[name]; exists && !found.IsDeleted && isCurrent {
-		return found, true, auth.GetGrant(ctx).AuthorizeTopic(name)
+	if known, exists := r.known.Load(name); exists {
+		return known.(service.Topic), nil
 	}
-	return r.refreshTopic(ctx, name)
-}
-
-// refreshTopic asks the leader. It also returns a topic that IsDeleted.
-func (r *Registry) refreshTopic(ctx context.Context, name string) (found viewedTopic, exists bool, err error) {
-	if err = cmp.Or(auth.GetGrant(ctx).AuthorizeTopic(name), event.ValidateTopic(name)); err == nil {
-		err = r.RefreshTopics(ctx)
+	if err := event.ValidateTopic(name); err != nil {
+		return service.Topic{}, err
 	}
-	if err == nil {
-		found, exists = r.current.Load().topics[name]
+	entry, err := r.state.GetEntry(ctx, logstate.TopicPrefix+name)
+	if errors.Is(err, problem.NotFound) {
+		return service.Topic{}, problem.Errorf(problem.NotFound, "topic %q does not exist; `quorlog topics` and GET /v1/topics list those that do", name)
+	} else if err != nil {
+		return service.Topic{}, err
 	}
-	return found, exists, err
+	return r.decodeEntry(entry)
 }
 
 // ListTopics implements service.TopicRegistry.
 func (r *Registry) ListTopics(ctx context.Context) ([]service.Topic, error) {
-	if err := r.RefreshTopics(ctx); err != nil {
+	entries, err := r.state.ListState(ctx, logstate.TopicPrefix)
+	if err != nil {
 		return nil, err
 	}
-	topics, grant := []service.Topic{}, auth.GetGrant(ctx)
-	for name, listed := range r.current.Load().topics {
-		if !listed.IsDeleted && grant.PermitsTopic(name) {
-			topics = append(topics, listed.Topic)
+	topics := []service.Topic{wholeLog}
+	for _, entry := range entries {
+		decoded, err := r.decodeEntry(entry)
+		if err != nil {
+			return nil, err
 		}
+		topics = append(topics, decoded)
 	}
 	slices.SortFunc(topics, func(a, b service.Topic) int { return cmp.Compare(a.Name, b.Name) })
-	return topics, nil
+	grant := auth.GetGrant(ctx)
+	return slices.DeleteFunc(topics, func(listed service.Topic) bool { return !grant.PermitsTopic(listed.Name) }), nil
 }
 
 // CreateTopic implements service.TopicRegistry.
@@ -90,12 +87,10 @@ func (r *Registry) CreateTopic(ctx context.Context, requested service.Topic) (re
 	}
 	registered, isCreated, err = r.getOrInsertTopic(ctx, requested, logstate.MaxTopicKeys)
 	if err == nil && registered.PartitionCount != requested.PartitionCount {
-		err = problem.Errorf(problem.VersionConflict, "topic %q already has a partition count of %d, and not %d; use that count, `quorlog topics add-partitions`, or another name",
+		err = problem.Errorf(problem.VersionConflict, "topic %q already has a partition count of %d, and a change to %d would move keys between partitions; use that count or another name",
 			requested.Name, registered.PartitionCount, requested.PartitionCount)
 	} else if err == nil && registered.IsVersioned != requested.IsVersioned {
 		err = problem.Errorf(problem.VersionConflict, "topic %q already exists with versioned=%t, which never changes; use another name", requested.Name, registered.IsVersioned)
-	} else if err == nil && registered.HasDenseOffsets != requested.HasDenseOffsets {
-		err = problem.Errorf(problem.VersionConflict, "topic %q already exists with dense_offsets=%t, which never changes; use another name", requested.Name, registered.HasDenseOffsets)
 	}
 	return registered, isCreated, err
 }
@@ -106,69 +101,65 @@ func (r *Registry) ResolveTopic(ctx context.Context, name string) (service.Topic
 	return registered, err
 }
 
-// getOrInsertTopic takes a new name only while fewer than maxTopicCount are in use.
-func (r *Registry) getOrInsertTopic(ctx context.Context, requested service.Topic, maxTopicCount int) (_ service.Topic, isCreated bool, _ error) {
-	for conflictCount := 0; ; conflictCount++ {
-		found, exists, err := r.findTopic(ctx, requested.Name)
-		switch {
-		case err != nil:
-			return service.Topic{}, false, err
-		case exists && !found.IsDeleted:
-			return found.Topic, false, nil
-		case exists:
-			return service.Topic{}, false, service.NewDeletedNameError(requested.Name)
-		case conflictCount > 1:
-			return service.Topic{}, false, problem.Errorf(problem.VersionConflict, "topic %q cannot be versioned or have dense offsets, because the log may have events of it from beyond the %d automatic topics; "+
-				"use another name, or another cluster if this one had that many topics before feature level 4", requested.Name, event.MaxAutomaticTopics)
-		default:
-			if requested, err = r.insertTopic(ctx, requested, maxTopicCount, conflictCount > 0); err == nil {
-				return requested, true, nil
-			}
-		}
-		switch {
-		case errors.Is(err, problem.TooLarge):
-			return service.Topic{}, false, problem.Errorf(problem.TooLarge, "topic %q exceeds the limit, which is %d topics for automatic creation, and %d in %d bytes for `quorlog topics create`; "+
-				"the names of deleted topics count too", requested.Name, event.MaxAutomaticTopics, logstate.MaxTopicKeys, logstate.MaxTopicBytes)
-		case !errors.Is(err, problem.VersionConflict):
-			return service.Topic{}, false, err
-		}
+// getOrInsertTopic inserts only while fewer than maxTopicCount exist.
+func (r *Registry) getOrInsertTopic(ctx context.Context, requested service.Topic, maxTopicCount int) (registered service.Topic, isCreated bool, err error) {
+	if registered, err = r.GetTopic(ctx, requested.Name); !errors.Is(err, problem.NotFound) {
+		return registered, false, err
 	}
+	switch registered, err = r.insertTopic(ctx, requested, maxTopicCount); {
+	case err == nil:
+		return registered, true, nil
+	case errors.Is(err, problem.VersionConflict):
+		if registered, err = r.GetTopic(ctx, requested.Name); errors.Is(err, problem.NotFound) && requested.IsVersioned {
+			err = problem.Errorf(problem.VersionConflict, "topic %q cannot be versioned, because the log may have events of it from beyond the %d automatic topics; use another name, "+
+				"or another cluster if this one had that many topics before feature level 4",
+				requested.Name, event.MaxAutomaticTopics)
+		}
+	case errors.Is(err, problem.TooLarge):
+		err = problem.Errorf(problem.TooLarge, "topic %q exceeds the limit, which is %d topics for automatic creation, and %d in %d bytes for `quorlog topics create`",
+			requested.Name, event.MaxAutomaticTopics, logstate.MaxTopicKeys, logstate.MaxTopicBytes)
+	}
+	return registered, false, err
 }
 
-// insertTopic returns problem.VersionConflict if a writer or an event registers the name first, or if the topic may have events that its options or its FirstOffset forbid.
-func (r *Registry) insertTopic(ctx context.Context, inserted service.Topic, maxTopicCount int, mayHaveEvents bool) (service.Topic, error) {
+// insertTopic returns problem.VersionConflict if a writer or an event registers the name first, or if a versioned topic may have events.
+func (r *Registry) insertTopic(ctx context.Context, inserted service.Topic, maxTopicCount int) (service.Topic, error) {
 	if event.IsReservedTopic(inserted.Name) {
-		return inserted, problem.Errorf(problem.InvalidRequest, "the name %q is reserved for one of Kafka's internal topics; use another", inserted.Name)
+		return service.Topic{}, problem.Errorf(problem.InvalidRequest, "the name %q is reserved for one of Kafka's internal topics; use another", inserted.Name)
 	}
 	commit, err := r.log.ConfirmCommit(ctx)
 	if err != nil {
-		return inserted, err
+		return service.Topic{}, err
 	}
 	// The member has now heard from a leader. One of v0.1.0 would answer the write with an unrelated error.
 	if r.getFeatureLevel() < wire.FeatureLevel2 {
-		return inserted, event.ErrTopicsUnsupported
+		return service.Topic{}, event.ErrTopicsUnsupported
 	}
-	if (inserted.KafkaConfigs != "" || inserted.IsVersioned || inserted.HasDenseOffsets) && r.getFeatureLevel() < wire.FeatureLevel4 {
-		return inserted, problem.Errorf(problem.InvalidRequest,
-			"a topic that is versioned, or has dense offsets or configs other than the defaults, needs feature level 4; upgrade the members that `quorlog status` names")
+	if (inserted.KafkaConfigs != "" || inserted.IsVersioned) && r.getFeatureLevel() < wire.FeatureLevel4 {
+		return service.Topic{}, problem.Errorf(problem.InvalidRequest,
+			"a topic that is versioned or has configs other than the defaults needs feature level 4; upgrade the members that `quorlog status` names")
 	}
-	if err := r.RefreshTopics(ctx); err != nil {
-		return inserted, err
-	}
-	switch nameCount := r.CountTopicNames(); {
-	case nameCount >= maxTopicCount:
-		return inserted, problem.TooLarge
-	case nameCount < event.MaxAutomaticTopics && !mayHaveEvents:
-		// Every event before commit has registered its topic or marked its name as unregistered, so the write fails if one has this topic.
+	switch entries, err := r.state.ListState(ctx, logstate.TopicPrefix); {
+	case err != nil:
+		return service.Topic{}, err
+	case len(entries) >= maxTopicCount:
+		return service.Topic{}, problem.TooLarge
+	case len(entries) < event.MaxAutomaticTopics:
+		// Every event before commit has registered its topic, so the write fails if one has this topic.
 		inserted.FirstOffset = commit.EndOffset
 	default:
 		inserted.FirstOffset = 0
 	}
 	key := logstate.TopicPrefix + inserted.Name
-	note := auth.NewAuditNote(ctx, event.AuditTopicCreate, inserted.Name, "partition count %d, versioned %t", inserted.PartitionCount, inserted.IsVersioned)
-	_, err = r.state.WriteState(ctx, service.StateWrite{Key: key, Value: logstate.EncodeTopic(inserted), Condition: event.StateCondition{Key: key}, Audit: note})
+	_, err = r.state.WriteState(ctx, service.StateWrite{Key: key, Value: logstate.EncodeTopic(inserted), Condition: event.StateCondition{Key: key}})
 	return inserted, err
 }
 
-// CountTopicNames implements service.TopicView.
-func (r *Registry) CountTopicNames() int { return len(r.current.Load().topics) - 1 }
+// decodeEntry adds the topic to known.
+func (r *Registry) decodeEntry(entry service.StateEntry) (service.Topic, error) {
+	decoded, err := logstate.DecodeTopic(entry)
+	if err == nil {
+		r.known.LoadOrStore(decoded.Name, decoded)
+	}
+	return decoded, err
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/state/topic"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
@@ -29,10 +28,10 @@ func (s racingState) WriteState(ctx context.Context, write service.StateWrite) (
 func newLosingRegistry(t *testing.T) *topic.Registry {
 	state, log := servicetest.NewState(10), servicetest.NewLog()
 	return topic.NewRegistry(racingState{state, func() {
-		if _, _, err := topic.NewRegistry(state, log, log, servicetest.GetMaxFeatureLevel).CreateTopic(t.Context(), service.Topic{Name: "scans", PartitionCount: 5}); err != nil {
+		if _, _, err := topic.NewRegistry(state, log, servicetest.GetMaxFeatureLevel).CreateTopic(t.Context(), service.Topic{Name: "scans", PartitionCount: 5}); err != nil {
 			t.Fatal(err)
 		}
-	}}, log, log, servicetest.GetMaxFeatureLevel)
+	}}, log, servicetest.GetMaxFeatureLevel)
 }
 
 func TestMembersAgreeOnTheCountAfterARace(t *testing.T) {
@@ -47,7 +46,7 @@ func TestMembersAgreeOnTheCountAfterARace(t *testing.T) {
 }
 
 func TestFirstOffsetIsZeroOnceEventsNoLongerCreateTopics(t *testing.T) {
-	registry := topic.NewRegistry(servicetest.NewState(event.MaxAutomaticTopics+1), servicetest.FillLog(t, 3, 1, 1), nil, servicetest.GetMaxFeatureLevel)
+	registry := topic.NewRegistry(servicetest.NewState(event.MaxAutomaticTopics+1), servicetest.FillLog(t, 3, 1, 1), servicetest.GetMaxFeatureLevel)
 	for number := range event.MaxAutomaticTopics {
 		if resolved, err := registry.ResolveTopic(t.Context(), fmt.Sprint(number)); err != nil || resolved.FirstOffset != 3 {
 			t.Fatalf("resolved %+v with error %v, expected the first offset 3", resolved, err)
@@ -61,26 +60,5 @@ func TestFirstOffsetIsZeroOnceEventsNoLongerCreateTopics(t *testing.T) {
 	}
 	if _, _, err := registry.CreateTopic(t.Context(), service.Topic{Name: "over-quota"}); !errors.Is(err, problem.TooLarge) {
 		t.Errorf("the error is %v, expected too_large", err)
-	}
-}
-
-// unregisteredState refuses what the state machine refuses for a name that may have events.
-type unregisteredState struct{ *servicetest.State }
-
-func (s unregisteredState) WriteState(ctx context.Context, write service.StateWrite) (event.Index, error) {
-	if created, _ := logstate.DecodeTopic(service.StateEntry{Key: write.Key, Value: write.Value}); created.FirstOffset > 0 || created.IsVersioned {
-		return 0, problem.VersionConflict
-	}
-	return s.State.WriteState(ctx, write)
-}
-
-// wrong-2240
-func TestFirstOffsetIsZeroForANameThatMayHaveEvents(t *testing.T) {
-	registry := topic.NewRegistry(unregisteredState{servicetest.NewState(10)}, servicetest.FillLog(t, 3, 1, 1), nil, servicetest.GetMaxFeatureLevel)
-	if created, isCreated, err := registry.CreateTopic(t.Context(), service.Topic{Name: "scans"}); err != nil || !isCreated || created.FirstOffset != 0 {
-		t.Errorf("created %+v with error %v, expected the first offset 0", created, err)
-	}
-	if _, _, err := registry.CreateTopic(t.Context(), service.Topic{Name: "payments", IsVersioned: true}); !errors.Is(err, problem.VersionConflict) {
-		t.Errorf("the error is %v, expected version_conflict", err)
 	}
 }

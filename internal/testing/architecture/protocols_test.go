@@ -16,7 +16,7 @@ var (
 
 var protocolDirectories = []string{
 	"server/voter/node", "server/voter/logclock", "write/sequencer", "write/condition", "write/block", "write/forward", "write/admission", "write/quota", "read/plan", "archive/trimplan",
-	"detect/failover", "detect/pathcheck", "detect/slowleader", "detect/slowgateway", "detect/swim", "consensus/raft", "api/kafka/producer", "state/audit",
+	"detect/failover", "detect/pathcheck", "detect/slowleader", "detect/slowgateway", "detect/swim", "consensus/raft", "api/kafka/producer",
 }
 
 // A protocol that breaks this rule does not replay from a simulator's seed.

@@ -100,7 +100,7 @@ func TestVersionedTopicOnEveryInterface(t *testing.T) {
 	for range 2 {
 		requireSettledText(t, http.MethodPost, eventsURL+"&expected_version=0", "paid", `{"offset":0,`)
 	}
-	requireSettledText(t, http.MethodPost, eventsURL+"&expected_version=0", "paid twice", `"permanent":true,"outcome":"refused","status":412`)
+	requireSettledText(t, http.MethodPost, eventsURL+"&expected_version=0", "paid twice", `"outcome":"refused","status":412`)
 	requireSettledText(t, http.MethodPost, gateway.HTTPURL+"/v1/events?topic=scans&key=p1&expected_version=0", "", "is not versioned")
 	const line = `{"request_id": "transfer-%d", "events": [{"topic": "payments", "key_text": "p2", "expected_version": 0, "data_text": "a"},` +
 		`{"topic": "scans", "key_text": "p1", "data_text": "scan"}, {"topic": "payments", "key_text": "p1", "expected_version": %[1]d, "data_text": "b"}]}`

@@ -69,7 +69,6 @@ func TestKafkaAppliesATokensLimits(t *testing.T) {
 	requireNoError(t, err)
 	requireKafkaError(t, kerr.ErrorForCode(left.ErrorCode), kerr.GroupAuthorizationFailed)
 	consumer.LeaveGroup()
-	waitForOffsetDeletion(t, analytics, []string{"events"}, kerr.GroupAuthorizationFailed.Code)
 	for i, expected := range []int16{kerr.GroupAuthorizationFailed.Code, 0, kerr.GroupIDNotFound.Code} {
 		deleted, err := (&kmsg.DeleteGroupsRequest{Groups: []string{kafkaGroup}}).RequestWith(ctx, []*kgo.Client{analytics, consumer, consumer}[i])
 		if err != nil || deleted.Groups[0].ErrorCode != expected {

@@ -82,7 +82,9 @@ func TestKafkaAndNativeEventsOfAKeyShareAPartition(t *testing.T) {
 func TestKafkaAdminRequests(t *testing.T) {
 	t.Parallel()
 	cluster := startKafkaCluster(t, false)
-	admin := cluster.newSaramaAdmin()
+	admin, err := sarama.NewClusterAdmin([]string{cluster.seed}, saramaLibrary{isPinned: true}.newConfig(cluster))
+	requireNoError(t, err)
+	defer admin.Close()
 	createTopic := func(replicationFactor int16, name, value string) error {
 		detail := &sarama.TopicDetail{NumPartitions: 4, ReplicationFactor: replicationFactor, ConfigEntries: map[string]*string{name: &value}}
 		return admin.CreateTopic(kafkaTopic, detail, false)
@@ -104,7 +106,7 @@ func TestKafkaAdminRequests(t *testing.T) {
 		t.Errorf("the cluster has no broker; error %v", err)
 	}
 	for expected, err := range map[sarama.KError]error{
-		sarama.ErrUnknownTopicOrPartition:  admin.DeleteTopic("absent"),
+		sarama.ErrTopicDeletionDisabled:    admin.DeleteTopic(kafkaTopic),
 		sarama.ErrInvalidPartitions:        admin.CreatePartitions(kafkaTopic, 4, nil, false),
 		sarama.ErrInvalidReplicationFactor: replicationError,
 		sarama.ErrInvalidConfig:            retentionError,

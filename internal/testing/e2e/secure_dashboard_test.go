@@ -148,15 +148,3 @@ func TestDashboardShowsNoDataFromTheBackForwardCache(t *testing.T) {
 		}
 	}
 }
-
-func TestDashboardShowsTheAuditTrailAsText(t *testing.T) {
-	t.Parallel()
-	cluster := startSecureCluster(t)
-	page := openPage(t, cluster.GetMember("gateway-1").HTTPURL)
-	page.submitToken(cluster.createTokenText("audit"))
-	page.waitForText("#audit", "admin\ttoken.create\taudit")
-	cluster.runCommand("cursors", "set", "<img src=x>", "0")
-	page.waitForText("#audit", "admin\tcursor.set\t<img src=x>", "admin\ttoken.create\taudit")
-	page.waitForElementCount("#audit img", 0)
-	page.checkLayout("audit")
-}

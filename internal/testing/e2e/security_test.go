@@ -166,7 +166,7 @@ func TestWipedVoterWithoutPeersShowsItsStatusOnlyToTheKeyHolder(t *testing.T) {
 		})
 	}
 	for request, expected := range map[string]string{
-		"GET /v1/status":   `{"name":"voter-1","role":"voter","state":"recovering","version":"","leader":null,"term":0,"end_offset":0,"start_offset":0,"has_quorum":false,"waiting_for":["voter-2","voter-3"],"ready":false,"reduced":true,"cluster_id":"","warnings":["` + service.ReducedStatusWarning + `"]}`,
+		"GET /v1/status":   `{"name":"voter-1","role":"voter","state":"recovering","version":"","leader":null,"term":0,"end_offset":0,"start_offset":0,"has_quorum":false,"waiting_for":["voter-2","voter-3"],"ready":false,"cluster_id":"","warnings":["` + service.ReducedStatusWarning + `"]}`,
 		"GET /v1/members":  `{"members":[{"name":"voter-1","role":"voter","state":"alive","phi":null,"address":"","http_url":""}]}`,
 		"GET /v1/replicas": `"status":503`,
 		"GET /metrics":     `"status":503`,
@@ -199,14 +199,10 @@ func TestGatewayCredentialsWriteNoTokenOrArchiveState(t *testing.T) {
 	})
 	gateway.SuggestVoters(status.Assignments, nil, true)
 	defer member.StartComponent(gateway.Run)()
-	state := logstate.NewClient(gateway, "gateway-1", identity.FeatureLevel)
-	writeKey := func(key string) error {
-		_, err := state.WriteState(t.Context(), event.StateWrite{Key: key, Value: []byte{1}})
-		return err
-	}
+	state := logstate.NewClient(gateway)
 	for _, key := range []string{"token/0000000000000000", "archive/manifest"} {
-		waitUntil(t, func() error { return writeKey("kafka/test") })
-		if err := writeKey(key); err == nil || !strings.Contains(err.Error(), "only a voter") {
+		waitUntil(t, func() error { return state.PutState(t.Context(), "kafka/test", []byte{1}) })
+		if err := state.PutState(t.Context(), key, []byte{1}); err == nil || !strings.Contains(err.Error(), "only a voter") {
 			t.Errorf("writing %s has error %v", key, err)
 		}
 		if _, err := state.GetEntry(t.Context(), key); !errors.Is(err, client.ErrNotFound) {

@@ -107,16 +107,8 @@ func (c mixedCluster) upgradeUnderLoad(names []string) {
 	load.waitForProgressAfter(featureLevelObservation)
 	requireNoError(c.t, checkContains(c.runCommand("status"), fmt.Sprintf("[%q], run an older release", lastName)))
 
-	createDenseTopic := []string{"topics", "create", denseTopic, "--dense-offsets"}
-	c.startCommand(createDenseTopic...).waitForExit(1, "upgrade the members")
-	c.runCommand("topics", "create", "obsolete")
-	c.startCommand("topics", "delete", "obsolete").waitForExit(1, "upgrade the members")
-
 	restartMember(c.currentBinary, lastName)
 	c.waitForStatus(hasMaxFeatureLevel, names...)
-	c.runCommand("topics", "delete", "obsolete")
-	c.runCommand(createDenseTopic...)
-	c.runCommand("append", "--topic", denseTopic, "numbered")
 	c.startReleasedLoad().waitForExit(0, "events read back")
 	load.verifyTrace()
 	c.requireReleasedReadersGetTheLog(releasedTail)

@@ -22,7 +22,7 @@ func TestReleasedClientsReadEveryEventAndCheckTheHistory(t *testing.T) {
 }
 
 func (c mixedCluster) requireReleasedClientsFollowVersionedTopics() {
-	c.runCommand("topics", "create", "ledger", "--versioned", "--dense-offsets")
+	c.runCommand("topics", "create", "ledger", "--versioned")
 	c.runCommand("append", "--topic", "ledger", "--key", "p1", "--expected-version", "0", "--fence", strings.TrimSpace(c.runCommand("writers", "start", "billing")), "versioned event")
 	c.startReleasedCommand("append", "--topic", "ledger", "--key", "p1", "bypass").waitForExit(1, `topic "ledger" is versioned`)
 	for _, filter := range [][]string{nil, {"--topic", "ledger"}, {"--key", "p1"}} {

@@ -1,7 +1,6 @@
 package servicetest
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -27,7 +26,7 @@ func (m Member) GetStatus() service.Status { return m.Status }
 func (m Member) ListMembers() []service.Member { return m.Members }
 
 // Attest accepts only Status.AcceptedAttestation.
-func (m Member) Attest(_ context.Context, attestation service.Attestation) error {
+func (m Member) Attest(attestation service.Attestation) error {
 	if attestation != m.Status.AcceptedAttestation {
 		return problem.Errorf(problem.InvalidRequest, "this member is not waiting for attestation %q", attestation)
 	}
@@ -48,9 +47,9 @@ func (l *Log) NewBackend() service.Backend {
 		Status:  service.Status{Name: "gateway-1", Role: service.RoleGateway, State: service.StateServing, HasQuorum: true, IsReady: true, WaitingFor: []string{}},
 		Members: []service.Member{},
 	}
-	topics := topic.NewRegistry(l.topics, l, l, GetMaxFeatureLevel)
+	topics := topic.NewRegistry(l.topics, l, GetMaxFeatureLevel)
 	return service.Backend{
-		Appender: l, Reader: l, RequestFinder: l, TopicRegistry: topics, PartitionEndFinder: l, DenseOffsetFinder: l, Inspector: member, Recoverer: member,
+		Appender: l, Reader: l, RequestFinder: l, TopicRegistry: topics, PartitionEndFinder: l, Inspector: member, Recoverer: member,
 		Resources: budget.NewResources(budget.Limits{}),
 	}
 }

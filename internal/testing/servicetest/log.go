@@ -13,7 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/state/logstate"
-	"github.com/quorlog/quorlog/internal/write/numbering"
 )
 
 const keepAliveInterval = 50 * time.Millisecond
@@ -41,18 +40,13 @@ type Log struct {
 	requests    map[string]storedRequest
 	topics      *State
 	topicEnds   map[string]service.TopicEnds
-	numberer    numbering.Numberer
-	denseRoots  map[denseKey]denseRoots
 	// extended is notified on each commit.
 	extended notify.Broadcast
 }
 
 // NewLog returns an empty Log.
 func NewLog() *Log {
-	return &Log{
-		PageBytes: 1 << 20, requests: map[string]storedRequest{}, topics: NewState(logstate.MaxTopicKeys),
-		topicEnds: map[string]service.TopicEnds{}, denseRoots: map[denseKey]denseRoots{},
-	}
+	return &Log{PageBytes: 1 << 20, requests: map[string]storedRequest{}, topics: NewState(logstate.MaxTopicKeys), topicEnds: map[string]service.TopicEnds{}}
 }
 
 // Append implements service.Appender.
@@ -88,11 +82,6 @@ func (l *Log) CommitBatch(appends ...event.Append) {
 func (l *Log) commitLocked(appends []event.Append) {
 	timestamp := StartTime.Add(time.Duration(len(l.batches)) * time.Second)
 	draft := event.UnencodedBatch{Term: 1, CommitIndex: l.logPosition.Index, Timestamp: event.Timestamp(timestamp.UnixNano()), Appends: appends}
-	endOffset := l.logPosition.EndOffset
-	for _, request := range appends {
-		endOffset += event.Offset(request.EventCount)
-	}
-	l.numberer.NumberBatch(&draft, endOffset, denseView{l})
 	batch := draft.Encode(l.Codec).AttachTo(l.logPosition)
 	for entry := range batch.Directory() {
 		l.requests[string(entry.RequestID)] = storedRequest{event.Receipt{Offset: entry.Offset, Count: entry.EventCount}, entry.ContentHash}

@@ -31,7 +31,7 @@ func (l *Log) FindPartitionEnds(ctx context.Context, topics []string) (results [
 		if ends.Partitions == nil {
 			ends.Partitions = make([]service.PartitionEnd, registered.PartitionCount)
 		}
-		ends.Generation, ends.CountedFrom = registered.Generation, min(l.CountedFrom, logEnd)
+		ends.CountedFrom = min(l.CountedFrom, logEnd)
 		scan := event.Scan{Batches: l.batches, From: max(ends.LogEnd, ends.CountedFrom), End: logEnd, Filter: event.Filter{Topic: name}}
 		for view, err := range scan.IterateViews() {
 			if err != nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
 // State is an in-memory replicated state. It is safe for concurrent use.
@@ -52,18 +51,6 @@ func (s *State) ListState(_ context.Context, prefix string) (entries []service.S
 		}
 	}
 	return entries, nil
-}
-
-// ListChanges is logstate.Client.ListChanges.
-func (s *State) ListChanges(_ context.Context, query logstate.ChangeQuery) (entries []service.StateEntry, _ event.Index, _ error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for key, entry := range s.entries {
-		if strings.HasPrefix(key, query.Prefix) && entry.Version > query.AfterIndex {
-			entries = append(entries, entry)
-		}
-	}
-	return entries, s.version, nil
 }
 
 // WriteState returns the key's new version, or problem.VersionConflict.

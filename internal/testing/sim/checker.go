@@ -22,14 +22,13 @@ type checker struct {
 	commitTerm event.Term
 	leaders    map[event.Term]string
 	// fenced has each name's highest incarnation that completed its fence.
-	fenced         raft.Vector
-	votes          map[voteKey]raft.VoterID
-	stored         map[string]event.DirectoryEntry
-	appends        map[appendKey]*appendRecord
-	state          stateTrace
-	assignments    assignmentTrace
-	conditions     conditionModel
-	changingTopics changingTopicModels
+	fenced      raft.Vector
+	votes       map[voteKey]raft.VoterID
+	stored      map[string]event.DirectoryEntry
+	appends     map[appendKey]*appendRecord
+	state       stateTrace
+	assignments assignmentTrace
+	conditions  conditionModel
 	// topics are those of the events in log, sorted by name.
 	topics []service.Topic
 }

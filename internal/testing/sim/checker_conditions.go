@@ -18,7 +18,6 @@ type ledgerKey struct{ topic, key string }
 type conditionModel struct {
 	versionedTopics      map[string]bool
 	versions             map[ledgerKey]service.KeyVersion
-	densePartitions      map[service.TopicPartition]densePartition
 	epoch, previousEpoch uint64
 	cursorOffset         event.Offset
 	// cursorWriteCount is 0 until the cursor exists.
@@ -49,8 +48,6 @@ func (k *checker) recordConditions(batch event.Batch) {
 		k.requireSuccess(err)
 		k.recordVersion(record)
 	}
-	k.recordDenseOffsets(batch)
-	k.recordChangingTopics(batch)
 	k.recordConditionRecords(batch)
 	k.checkConditionState("the checker", k.state.machine)
 }
@@ -75,9 +72,7 @@ func (k *checker) recordConditionRecords(batch event.Batch) {
 		if index, err := k.state.machine.GetResult(record); err != nil || index != batch.Index() {
 			continue
 		}
-		if strings.HasPrefix(record.Key, logstate.TopicPrefix+changingTopicPrefix) {
-			k.recordTopicChange(record, batch)
-		} else if name, isTopic := strings.CutPrefix(record.Key, logstate.TopicPrefix); isTopic {
+		if name, isTopic := strings.CutPrefix(record.Key, logstate.TopicPrefix); isTopic {
 			model.versionedTopics[name] = true
 		} else if record.Key == logstate.WriterPrefix+fencedWriter && model.epoch != uint64(batch.Index()) {
 			model.previousEpoch, model.epoch = model.epoch, uint64(batch.Index())
@@ -94,8 +89,6 @@ func (k *checker) checkConditionState(name string, machine *logstate.Machine) {
 	if !k.cluster.hasConditions || machine.LogPosition() != k.getCommit() {
 		return
 	}
-	k.checkDenseRoots(name, machine)
-	k.checkChangingTopics(name, machine)
 	view, store, prober := machine.GetConditionView(), machine.GetVersions(), &keyversion.Prober{}
 	for key, expected := range k.conditions.versions {
 		actual, isKnown := view.FindKeyVersion(key.topic, key.key, nil)

@@ -7,8 +7,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
-	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
@@ -17,8 +15,6 @@ import (
 type stateTrace struct {
 	machine *logstate.Machine
 	writes  []*stateWriteRecord
-	// auditedValues has the values of the applied writes with a note.
-	auditedValues []string
 }
 
 type stateWriteRecord struct {
@@ -58,23 +54,5 @@ func (k *checker) recordStateWrites(batch event.Batch) {
 			k.failf("P1: the delayed write of %s overwrote a later acknowledged write to %s", write.Value, write.Key)
 		}
 		write.isApplied = true
-		if write.Audit != nil && k.state.machine.FeatureLevel() >= wire.FeatureLevel4 {
-			k.state.auditedValues = append(k.state.auditedValues, string(write.Value))
-		}
-	}
-}
-
-// checkAuditTrail requires one entry for each applied write with a note, in any order within a batch.
-func (k *checker) checkAuditTrail(name string, machine *logstate.Machine) {
-	if !k.cluster.hasConditions || machine.LogPosition() != k.state.machine.LogPosition() {
-		return
-	}
-	var targets []string
-	for _, entry := range machine.ReadAuditPage(service.AuditQuery{}).Entries {
-		targets = append(targets, entry.Target)
-	}
-	slices.Sort(targets)
-	if slices.Sort(k.state.auditedValues); !slices.Equal(targets, k.state.auditedValues) {
-		k.failf("P1: the audit trail of %s has the writes %v, expected %v", name, targets, k.state.auditedValues)
 	}
 }

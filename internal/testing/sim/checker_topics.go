@@ -9,15 +9,10 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
-// isAutomaticTopic reports whether only its first event registers the topic with name.
-func isAutomaticTopic(name string) bool {
-	return !strings.HasPrefix(name, ledgerPrefix) && !strings.HasPrefix(name, changingTopicPrefix)
-}
-
 // recordTopic takes the topic of a decoded event, and so does not rely on the list of topics in batch.
 func (k *checker) recordTopic(name string, batch event.Batch) {
 	index, exists := slices.BinarySearchFunc(k.topics, name, func(topic service.Topic, name string) int { return strings.Compare(topic.Name, name) })
-	if name != "" && !exists && isAutomaticTopic(name) {
+	if name != "" && !exists && !strings.HasPrefix(name, ledgerPrefix) {
 		k.topics = slices.Insert(k.topics, index, service.Topic{Name: name, PartitionCount: service.DefaultPartitionCount, FirstOffset: batch.FirstOffset()})
 	}
 }
@@ -28,7 +23,7 @@ func (k *checker) checkTopicRegistry(v *voter) {
 	for _, entry := range v.state.machine.List(logstate.TopicPrefix) {
 		topic, err := logstate.DecodeTopic(entry)
 		k.requireSuccess(err)
-		if isAutomaticTopic(topic.Name) {
+		if !strings.HasPrefix(topic.Name, ledgerPrefix) {
 			registered = append(registered, topic)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
@@ -51,7 +52,7 @@ func TestDeposedLeaderReportsNoVersionConflict(t *testing.T) {
 		s.electLeader(s.a)
 		s.commitAppend("initial")
 		s.sendStateWrite(func(record *event.ControlRecord) outcomeCallback {
-			record.Key, record.Value = logstate.TopicPrefix+topic, logstate.EncodeTopic(ledgerTopic)
+			record.Key, record.Value = logstate.TopicPrefix+topic, logstate.EncodeTopic(service.Topic{PartitionCount: 1, IsVersioned: true})
 			return func(forward.Outcome) {}
 		})
 		s.waitUntil("all voters have the topic", func() bool { return s.checker.conditions.versionedTopics[topic] && s.hasConverged() })
@@ -83,17 +84,6 @@ var plantedConditionBugs = []plantedBug{
 	{"new-leader-checks-a-stale-state", "write/condition/checker.go", "view == nil || view.AppliedIndex < c.baseIndex", "view == nil"},
 	{"applied-change-hides-a-later-one", "write/condition/checker.go", "c.changes[applied.subject].index == applied.index", "true"},
 	{"snapshot-omits-the-versions", "state/logstate/key_versions.go", "m.versions.Encode(encoder)", "new(keyversion.Store).Encode(encoder)"},
-	{"numbering-ignores-unapplied-batches", "write/numbering/numberer.go", "known != nil && known.DenseTopic == applied", "known != nil && len(known.batchPartitions) > 0"},
-	{"new-leader-numbers-from-zero", "write/numbering/numberer.go", "view.CloneDenseRoots(t.Name, index)", "event.DenseRoots{}"},
-	{"snapshot-omits-the-dense-roots", "state/logstate/dense_roots.go", "roots.Encode(encoder)", "roots.Links = nil; roots.Encode(encoder)"},
-	{"exempt-append-enters-a-deleted-topic", "write/condition/exemption.go", "if view.HasDeletedTopics() {", "if false {"},
-	{"exemption-outlasts-a-deletion", "write/condition/exemption.go", "+uint64(view.GetTopicChangeIndex())", ""},
-	{"deleted-name-is-created-again", "state/logstate/topic_change.go", "case current.IsDeleted:", "case current.IsDeleted && !requested.IsDeleted: return write.Value, true"},
-	{"batch-omits-the-topic-change", "write/condition/deleted_topic.go", "return c.view.GetTopicChangeIndex()", "return 0"},
-	{"snapshot-forgets-deleted-topics", "state/logstate/snapshot.go", "m.findTopicChanges()", ""},
-	{"snapshot-omits-the-audit-trail", "state/logstate/snapshot.go", "m.trail.Encode(&encoder)", "new(audit.Trail).Encode(&encoder)"},
-	{"audit-entry-precedes-the-checks", "state/logstate/machine.go", "note := m.selectAuditNote(record.StateWrite, exists)",
-		"note := m.selectAuditNote(record.StateWrite, exists); if note != nil { m.trail.AddNote(note, 0, 1<<20); note = nil }"},
 	{"key-on-the-disk-counts-as-new", "write/condition/rules.go", "case !isKnown && unapplied.value == 0:", "case !isKnown && false:"},
 	{"lookup-outlasts-a-flush", "state/logstate/version_lookup.go", " && lookup.flushCount == store.CountFlushes()", ""},
 	{"merge-keeps-the-lowest-version", "state/keyversion/job.go", "cmp.Compare(getKeyVersion(b.record).Version,", "-cmp.Compare(getKeyVersion(b.record).Version,"},

@@ -53,7 +53,6 @@ func (v *voter) updateState() {
 		v.flushVersions()
 		v.cluster.checker.checkTopicRegistry(v)
 		v.cluster.checker.checkConditionState(v.name, state.machine)
-		v.cluster.checker.checkAuditTrail(v.name, state.machine)
 	}
 	state.pending = slices.DeleteFunc(state.pending, func(write pendingStateWrite) bool {
 		if !state.machine.IsDecided(write.record.Ticket) {
@@ -81,9 +80,6 @@ func (c *cluster) writeState() {
 	c.sendStateWrite(func(record *event.ControlRecord) outcomeCallback {
 		if record.Key = drawElement(c.random, "cursor/a", "cursor/b"); c.drawChance(0.8) {
 			record.Value = fmt.Append(nil, record.Ticket.Nonce)
-			if c.hasConditions {
-				record.Audit = &event.AuditNote{Action: event.AuditCursorSet, Target: string(record.Value)}
-			}
 		}
 		return c.checker.observeStateWrite(*record)
 	})

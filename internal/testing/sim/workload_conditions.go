@@ -12,21 +12,15 @@ import (
 )
 
 const (
-	// ledgerPrefix starts the topics that the workload tries to create as ledgerTopic, while it appends to them.
-	ledgerPrefix         = "ledger-"
-	ledgerInterval       = 2 * time.Second
-	ledgerPartitionCount = 2
-	fencedWriter         = "billing"
-	movedCursor          = "worker"
+	// ledgerPrefix starts the topics that the workload tries to create as versioned, while it appends to them.
+	ledgerPrefix   = "ledger-"
+	ledgerInterval = 2 * time.Second
+	fencedWriter   = "billing"
+	movedCursor    = "worker"
 )
-
-var ledgerTopic = service.Topic{PartitionCount: ledgerPartitionCount, IsVersioned: true, HasDenseOffsets: true}
 
 func (w *workload) runConditionOperation() {
 	drawElement(w.random, w.raceVersions, w.raceVersions, w.raceVersions, w.appendFenced, w.appendFenced, w.changeConditionState)()
-	if w.drawChance(0.1) {
-		w.changeTopic()
-	}
 }
 
 func (w *workload) drawLedger() string {
@@ -97,7 +91,7 @@ func (w *workload) appendFenced() {
 func (w *workload) changeConditionState() {
 	topic := logstate.TopicPrefix + w.drawLedger()
 	write := drawElement(w.random,
-		event.StateWrite{Key: topic, Value: logstate.EncodeTopic(ledgerTopic), Condition: event.StateCondition{Key: topic}},
+		event.StateWrite{Key: topic, Value: logstate.EncodeTopic(service.Topic{PartitionCount: 1, IsVersioned: true}), Condition: event.StateCondition{Key: topic}},
 		event.StateWrite{Key: logstate.WriterPrefix + fencedWriter, Value: []byte{1}},
 		event.StateWrite{Key: logstate.CursorPrefix + movedCursor, Value: logstate.CursorValue{NextOffset: w.checker.getCommit().EndOffset}.Encode()},
 	)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 )
@@ -39,7 +40,7 @@ func (m Member) fetchJSON(ctx context.Context, path string, result any) error {
 // FetchStatus asks the member for its status.
 func (m Member) FetchStatus(ctx context.Context) (status service.Status, err error) {
 	err = m.fetchJSON(ctx, "/v1/status", &status)
-	if status.IsReduced {
+	if slices.Contains(status.Warnings, service.ReducedStatusWarning) {
 		return service.Status{}, errors.New(service.ReducedStatusWarning)
 	}
 	return status, err

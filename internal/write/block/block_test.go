@@ -266,16 +266,3 @@ func TestRelayCannotChangeATaggedRun(t *testing.T) {
 		}
 	}
 }
-
-func TestRelayCannotChangeTheVariantOfAProblem(t *testing.T) {
-	authenticator, fingerprints := NewAuthenticator(ReceiptKey{1}), make([]Fingerprint, 1)
-	run := Run{Count: 1, Outcome: Failed, Problem: &problem.Error{Code: problem.RequestIDConflict}}
-	run.Tag = authenticator.ComputeTag(&run, run.FirstID, fingerprints)
-	if !authenticator.IsAuthentic(&run, fingerprints) {
-		t.Fatal("the unchanged run is not authentic")
-	}
-	run.Problem.Variant = problem.VariantDefeatedCondition
-	if authenticator.IsAuthentic(&run, fingerprints) {
-		t.Error("the run is authentic with another variant")
-	}
-}

@@ -64,7 +64,7 @@ const hasTag = 1 << 7
 //
 //	residence µs uvarint | transit µs uvarint | credit bytes uvarint | latency µs uvarint | congested bool | run...
 //	run  outcome u8 | first ID minus the previous run's end ID uvarint, which wraps | count uvarint |
-//	     offset uvarint, or problem, retry delay µs uvarint and variant, or nothing | optional tag 16 bytes
+//	     offset uvarint, or problem and retry delay µs uvarint, or nothing | optional tag 16 bytes
 func (r *Reply) Encode(encoder *wire.Encoder) {
 	encodeDuration(encoder, r.Residence)
 	encodeDuration(encoder, r.Transit)
@@ -103,7 +103,6 @@ func (r *Run) encode(encoder *wire.Encoder, previousEndID ID) {
 	case Failed:
 		r.Problem.Encode(encoder)
 		encodeDuration(encoder, r.Problem.RetryDelay)
-		r.Problem.EncodeVariant(encoder)
 	case Deferred:
 	}
 	if header&hasTag != 0 {
@@ -135,7 +134,6 @@ func decodeRun(decoder *wire.Decoder, previousEndID ID) Run {
 	case Failed:
 		run.Problem = problem.Decode(decoder)
 		run.Problem.RetryDelay = decodeDuration(decoder)
-		run.Problem.DecodeVariant(decoder)
 	case Deferred:
 	default:
 		decoder.Failf("unknown outcome %d", run.Outcome)

@@ -68,7 +68,7 @@ func (a *Authenticator) ComputeTag(run *Run, firstID ID, fingerprints []Fingerpr
 	header := appendHash(append(buffer[:0], byte(run.Outcome)), [2]uint64{uint64(firstID), uint64(run.Offset)})
 	hash := computeHash(a.runKey, binary.LittleEndian.AppendUint64(header, uint64(len(fingerprints))))
 	if run.Problem != nil {
-		hash = computeHash(a.runKey, append(append(appendHash(nil, hash), byte(run.Problem.Variant)), run.Problem.Error()...))
+		hash = computeHash(a.runKey, append(appendHash(nil, hash), run.Problem.Error()...))
 	}
 	for _, fingerprint := range fingerprints {
 		hash = computeHash(a.runKey, appendHash(appendHash(buffer[:0], hash), fingerprint))

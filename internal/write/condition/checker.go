@@ -38,7 +38,7 @@ type Checker struct {
 	// Invariant: changes has every change of the batches after baseIndex.
 	baseIndex event.Index
 	changes   map[subject]change
-	// queue has those changes in log order. topicRecordCount counts those that may create or change a topic.
+	// queue has those changes in log order. topicRecordCount counts those that may create a topic.
 	queue            []queuedChange
 	topicRecordCount int
 
@@ -77,9 +77,6 @@ func (c *Checker) NewLookup(request *event.Append) *logstate.VersionLookup {
 	}
 	return c.view.NewLookup(request)
 }
-
-// GetView returns the last view that SetView has accepted, or nil.
-func (c *Checker) GetView() *logstate.ConditionView { return c.view }
 
 // GetAppliedIndex returns an index through which no Verdict waits.
 func (c *Checker) GetAppliedIndex() event.Index { return c.baseIndex }

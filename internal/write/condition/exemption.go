@@ -5,8 +5,8 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
-// Exemption identifies a state of the topics with which an append has nothing to check. The zero value states nothing.
-type Exemption uint32
+// Exemption is 1 plus a number of versioned topics with which an append has nothing to check. The zero value states nothing.
+type Exemption uint16
 
 // FindExemption does the work for an unconditional append that depends on its bytes. Any goroutine may call it, with a view of any age or nil.
 func FindExemption(request *event.Append, view *logstate.ConditionView) Exemption {
@@ -20,19 +20,11 @@ func FindExemption(request *event.Append, view *logstate.ConditionView) Exemptio
 			}
 		}
 	}
-	if view.HasDeletedTopics() {
-		for topic := range request.IterateTopics {
-			if view.IsDeleted(topic) {
-				return 0
-			}
-		}
-	}
 	return getExemption(view)
 }
 
-// getExemption rises with each versioned topic and each change of a topic. It repeats only after 2^31 batches, which outlast every append.
 func getExemption(view *logstate.ConditionView) Exemption {
-	return 1 + Exemption((uint64(view.CountVersionedTopics())+uint64(view.GetTopicChangeIndex()))%(1<<31))
+	return Exemption(1 + view.CountVersionedTopics())
 }
 
 // IsExempt reports whether an append needs neither CheckAppend nor RecordAppend.

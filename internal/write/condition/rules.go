@@ -87,12 +87,6 @@ func (c *Checker) checkCursorMove(move event.CursorMove, tokenName string, endOf
 		return Verdict{}
 	}
 	key := logstate.CursorPrefix + move.Name
-	// The deletion of a topic deletes the cursors of its partitions.
-	if c.topicRecordCount > 0 {
-		if deletion, exists := c.changes[subject{key: logstate.TopicPrefix + logstate.GetCursorTopic(key)}]; exists {
-			return Verdict{WaitIndex: deletion.index}
-		}
-	}
 	unapplied, isUnapplied := c.changes[subject{key: key}]
 	current, exists := c.view.GetCursor(key)
 	switch {
@@ -118,9 +112,6 @@ func (c *Checker) checkEvent(index int, current *event.Event, lookup *logstate.V
 			if creation, exists := c.changes[subject{key: logstate.TopicPrefix + current.Topic}]; exists {
 				return Verdict{WaitIndex: creation.index}
 			}
-		}
-		if err := checkTopicExists(c.view, current.Topic); err != nil {
-			return Verdict{Err: err}
 		}
 		if current.Version != 0 {
 			return refuseAppend(problem.InvalidRequest, "event %d has an expected version, and topic %q is not versioned; use one from `quorlog topics create NAME --versioned`", index, current.Topic)

@@ -26,8 +26,6 @@ func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *eve
 		return nil
 	}
 	draft := &event.UnencodedBatch{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, Appends: s.batchAppends, StateChanges: s.conditions.TakeStateChanges()}
-	draft.TopicChangeIndex = s.conditions.GetTopicChangeIndex()
-	s.numberer.NumberBatch(draft, s.endOffset, s.conditions.GetView())
 	s.window.add(s.forming)
 	s.forming, s.batchAppends = inflightBatch{}, nil
 	s.lastIndex++

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"github.com/quorlog/quorlog/internal/base/clock"
-	"github.com/quorlog/quorlog/internal/write/numbering"
 )
 
 // conditionError is a refusal of package condition, which needs a confirmation of the leadership.
@@ -73,10 +72,6 @@ func (s *Sequencer) claimAppend(current *attempt, eventCount int) (isClaimed boo
 			s.markHeld(current)
 			return false
 		}
-	}
-	if err := numbering.CheckAppend(&current.Append, s.conditions.GetView()); err != nil {
-		s.refuseAttempt(current, conditionError{err})
-		return false
 	}
 	if err := s.claimKafkaSequences(&current.Append); err != nil {
 		s.refuseAttempt(current, err)

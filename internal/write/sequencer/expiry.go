@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
 // getOrderDeadline reserves the end of an attempt's time for the commit, or for the refusal to
@@ -53,7 +54,7 @@ func (s *Sequencer) expireAttempts(now clock.Instant) {
 		} else if current.isWaitingForPredecessor() && current.predecessor.status == statusAbsent {
 			s.refuseAttempt(current, newPredecessorMissingError(current))
 		} else if current.isKafkaBatchWithUnreadPredecessor() {
-			s.refuseAttempt(current, errPredecessorUnreadable)
+			s.refuseAttempt(current, problem.ErrUnreadablePredecessor)
 		} else if current.isHeld {
 			s.refuseAttempt(current, errExpiredWhileHeld)
 		} else {

@@ -13,15 +13,9 @@ import (
 
 var (
 	errEpochFenced         = problem.Errorf(problem.PredecessorMissing, "this Kafka producer has continued with a later epoch")
-	errBatchAbandoned      = &problem.Error{Code: problem.PredecessorMissing, Variant: problem.VariantAbandonedBatch, Detail: "this Kafka producer has continued without this batch"}
 	errEpochsUnknown       = problem.Errorf(problem.Overloaded, "the new leader has not yet loaded the epochs of Kafka producers; retry later")
 	errOverlapsCommitted   = problem.Errorf(problem.RequestIDConflict, "a stored batch of this Kafka producer has some of this batch's sequences")
 	errOverlapsUncommitted = problem.Errorf(problem.PredecessorMissing, "an uncommitted batch of this Kafka producer has some of this batch's sequences; retry later")
-	// errPredecessorUnreadable is not resent by the member, which decides how the producer's retry is ordered.
-	errPredecessorUnreadable = &problem.Error{
-		Code: problem.PredecessorMissing, Variant: problem.VariantArchiveFailure,
-		Detail: "the leader cannot read the preceding batch of this Kafka producer; send this one again once that is acknowledged",
-	}
 )
 
 // isKafkaBatchWithUnreadPredecessor reports whether a Kafka batch waits for a read of the log or the archive to confirm its predecessor.
@@ -77,7 +71,7 @@ func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
 	case sequences.IsFencedBy(lastEnd):
 		return errEpochFenced
 	case hasBatchStart && sequences.First < ordered.end:
-		return errBatchAbandoned
+		return problem.ErrAbandonedBatch
 	case !isBatch, request.After == "" && !sequences.IsFirstOfEpoch():
 		// Records with their own request IDs, and the batch that follows them, claim only their epoch. Their sequences may be reused.
 		ordered.end = max(ordered.end, sequences.GetEpochStart())

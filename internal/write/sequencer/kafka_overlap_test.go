@@ -197,7 +197,7 @@ func TestKafkaBatchIsRefusedIfItsPredecessorCannotBeRead(t *testing.T) {
 			h.DeferLookup(predecessor)
 			endWait(h)
 			h.drainOutputs()
-			if h.requireError(problem.PredecessorMissing, batch); !problem.IsArchiveFailure(batch.err) {
+			if h.requireError(problem.PredecessorMissing, batch); !problem.IsUnreadablePredecessor(batch.err) {
 				t.Errorf("the batch got %v, expected the variant of an archive failure", batch.err)
 			}
 			h.requireError(problem.Overloaded, other)

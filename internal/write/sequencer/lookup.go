@@ -70,7 +70,7 @@ func (s *Sequencer) refuseWaiters(state *idState, lookupError error) {
 	refusal := problem.Errorf(problem.Overloaded, "the leader could not look up request ID %q: %v; retry later", state.requestID, lookupError)
 	for waiter := state.waiters.GetFirst(); waiter != nil; waiter = state.waiters.GetFirst() {
 		if waiter.isKafkaBatchWithUnreadPredecessor() {
-			s.refuseAttempt(waiter, errPredecessorUnreadable)
+			s.refuseAttempt(waiter, problem.ErrUnreadablePredecessor)
 		} else {
 			s.refuseAttempt(waiter, refusal)
 		}

@@ -18,13 +18,12 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/write/condition"
-	"github.com/quorlog/quorlog/internal/write/numbering"
 )
 
 // Request is one copy of an append that has reached the leader.
 type Request struct {
 	Append event.Append
-	// ContentDigest is that of Append.Payload.
+	// ContentDigest is that of Append.Payload. The Sequencer itself reads no payload.
 	ContentDigest dedup.ContentDigest
 	ChainPosition chain.Position
 	Deadline      clock.Instant
@@ -68,7 +67,6 @@ type Sequencer struct {
 	lookups    lookupQueue
 	window     window
 	conditions *condition.Checker
-	numberer   numbering.Numberer
 	// kafkaSequences is keyed by event.KafkaSequences.ProducerKey.
 	kafkaSequences chain.Table[orderedSequences]
 

@@ -1,13 +1,9 @@
 package kafkagroup
 
 import (
-	"context"
 	"maps"
 
 	"github.com/twmb/franz-go/pkg/kbin"
-	"github.com/twmb/franz-go/pkg/kerr"
-
-	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // This file reads what groups of ConsumerProtocolType exchange. Unlike kmsg, it allocates nothing for an array's stated length.
@@ -22,35 +18,6 @@ const maxComparedCount = 1 << 17
 type topicPartition struct {
 	topic string
 	index int32
-}
-
-// Subscriptions has the topics that a group's consumers read.
-type Subscriptions struct {
-	Topics map[string]bool
-	// Fence holds until a consumer can have learned of another assignment.
-	Fence event.StateCondition
-}
-
-// FindSubscriptions returns kerr.NonEmptyGroup if the group has consumers whose topics are not certain, as during a rebalance.
-func (c *Coordinator) FindSubscriptions(ctx context.Context, groupName string) (Subscriptions, error) {
-	current, err := c.lockCurrentGroup(ctx, groupName)
-	if err != nil {
-		return Subscriptions{}, err
-	}
-	defer current.unlock()
-	if current.state != stateEmpty && (current.state != stateStable || current.protocolType != ConsumerProtocolType) {
-		return Subscriptions{}, kerr.NonEmptyGroup
-	}
-	found := Subscriptions{Topics: map[string]bool{}, Fence: current.entry.Fence}
-	for _, joined := range current.consumers {
-		subscription, _ := findSubscription(joined.Member, current.protocol)
-		reader := &kbin.Reader{Src: subscription}
-		reader.Int16()
-		if maps.Copy(found.Topics, readTopics(reader)); !limitCount(reader, len(found.Topics)) {
-			return Subscriptions{}, kerr.NonEmptyGroup
-		}
-	}
-	return found, nil
 }
 
 // keepsAssignment is false if a restarted consumer has other topics than its predecessor. It is also false

@@ -13,7 +13,7 @@ var testDecoders = make(budget.DecoderSlots, 1)
 func buildBatch(t testing.TB, recordCount int, content event.Event) Batch {
 	encoder := Encoder{MaxBytes: MaxBatchBytes * 2}
 	for range recordCount {
-		encoder.Add(&event.RecordView{Record: event.Record{Event: content}}, 0)
+		encoder.Add(&event.RecordView{Record: event.Record{Event: content}})
 	}
 	batch, err := ParseHeader(encoder.Finish()[0].Bytes)
 	if err != nil {

@@ -14,10 +14,8 @@ import (
 // EncodedBatch is an uncompressed batch whose first record is at From, and whose last is before NextOffset.
 type EncodedBatch struct {
 	From, NextOffset event.Offset
-	// ClientEnd is the offset that consumers see after the last record.
-	ClientEnd   int64
-	RecordCount int
-	Bytes       []byte
+	RecordCount      int
+	Bytes            []byte
 }
 
 // Encoder builds batches for consumers. Set its exported fields before the first Add.
@@ -32,8 +30,6 @@ type Encoder struct {
 	// header describes the open batch, which begins at Buffer[start], if it has records.
 	header kmsg.RecordBatch
 	start  int
-	// from and nextOffset are those of the open batch.
-	from, nextOffset event.Offset
 }
 
 // MaxTimestampLead is how far the time that consumers see may be ahead of the log's timestamp.
@@ -50,18 +46,18 @@ func GetTimestamp(record *event.Record) int64 {
 	return min(record.ProducerTime.UnixMilli(), logTime+MaxTimestampLead.Milliseconds())
 }
 
-// Add copies record. Consumers see it at clientOffset, which exceeds those of the previous ones by less than 2^31.
-func (e *Encoder) Add(record *event.RecordView, clientOffset int64) {
+// Add copies record, whose offset exceeds those of the previous ones by less than 2^31.
+func (e *Encoder) Add(record *event.RecordView) {
 	timestamp, header := GetTimestamp(&record.Record), &e.header
 	_, versionBytes := formatVersion(record, new([20]byte))
 	if len(e.Buffer)-e.start+record.Size()+versionBytes+MaxRecordOverheadBytes > e.MaxBytes {
 		e.sealBatch()
 	}
 	if header.NumRecords == 0 {
-		*header, e.from = newBatchHeader(clientOffset, e.LeaderEpoch, timestamp), record.Offset
+		*header = newBatchHeader(record.Offset, e.LeaderEpoch, timestamp)
 		e.start, e.Buffer = len(e.Buffer), append(e.Buffer, make([]byte, HeaderBytes)...)
 	}
-	header.LastOffsetDelta, e.nextOffset = int32(clientOffset-header.FirstOffset), record.Offset+1
+	header.LastOffsetDelta = int32(int64(record.Offset) - header.FirstOffset)
 	e.Buffer = appendRecord(e.Buffer, record, timestamp-header.FirstTimestamp, header.LastOffsetDelta)
 	header.MaxTimestamp = max(header.MaxTimestamp, timestamp)
 	header.NumRecords++
@@ -79,16 +75,15 @@ func (e *Encoder) sealBatch() {
 		return
 	}
 	writeHeader(encoded, header)
-	e.batches = append(e.batches, EncodedBatch{
-		From: e.from, NextOffset: e.nextOffset, ClientEnd: header.FirstOffset + int64(header.LastOffsetDelta) + 1, RecordCount: int(header.NumRecords), Bytes: encoded,
-	})
+	from := event.Offset(header.FirstOffset)
+	e.batches = append(e.batches, EncodedBatch{From: from, NextOffset: from + event.Offset(header.LastOffsetDelta) + 1, RecordCount: int(header.NumRecords), Bytes: encoded})
 	header.NumRecords = 0
 }
 
 // EncodeGap returns a batch without records, like those that Kafka's compaction leaves. It moves a consumer to nextOffset.
 func EncodeGap(nextOffset event.Offset, leaderEpoch int32, isControlBatch bool) []byte {
 	const controlAttribute = 0x20
-	encoded, header := make([]byte, HeaderBytes), newBatchHeader(int64(nextOffset)-1, leaderEpoch, -1)
+	encoded, header := make([]byte, HeaderBytes), newBatchHeader(nextOffset-1, leaderEpoch, -1)
 	if isControlBatch {
 		header.Attributes = controlAttribute
 	}
@@ -96,9 +91,9 @@ func EncodeGap(nextOffset event.Offset, leaderEpoch int32, isControlBatch bool) 
 	return encoded
 }
 
-func newBatchHeader(from int64, leaderEpoch int32, timestamp int64) kmsg.RecordBatch {
+func newBatchHeader(from event.Offset, leaderEpoch int32, timestamp int64) kmsg.RecordBatch {
 	return kmsg.RecordBatch{
-		FirstOffset: from, PartitionLeaderEpoch: leaderEpoch, Magic: magic, FirstTimestamp: timestamp, MaxTimestamp: timestamp,
+		FirstOffset: int64(from), PartitionLeaderEpoch: leaderEpoch, Magic: magic, FirstTimestamp: timestamp, MaxTimestamp: timestamp,
 		ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1,
 	}
 }

@@ -26,7 +26,7 @@ var sampleEvents = []event.Event{
 func encodeEvents(maxBytes int, events []event.Event) []EncodedBatch {
 	encoder := Encoder{MaxBytes: maxBytes}
 	for i, current := range events {
-		encoder.Add(&event.RecordView{Record: event.Record{Event: current, Offset: event.Offset(i), Timestamp: event.Timestamp(time.Hour)}}, int64(i))
+		encoder.Add(&event.RecordView{Record: event.Record{Event: current, Offset: event.Offset(i), Timestamp: event.Timestamp(time.Hour)}})
 	}
 	return encoder.Finish()
 }

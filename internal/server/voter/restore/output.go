@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/state/tokenstore"
@@ -123,12 +122,6 @@ func (o *output) finish(ctx context.Context, lineage archive.Lineage, catalog ar
 	var writes []event.StateWrite
 	if _, isRecorded := o.state.Get(archive.CheckpointKey); isRecorded || o.checkpoint.Key != "" {
 		writes = append(writes, o.checkpoint.BuildWrite())
-	}
-	// The entry names no token, because a restore needs only access to files. It tells an auditor that later entries may be lost.
-	if o.state.FeatureLevel() >= wire.FeatureLevel4 {
-		writes = append(writes, event.StateWrite{Key: logstate.VoterPrefix + "restore", Value: []byte{}, Audit: &event.AuditNote{
-			Action: event.AuditClusterRestore, Target: lineage.ParentID.String(), Detail: fmt.Sprintf("at offset %d, purpose %q", lineage.ForkOffset, lineage.Purpose),
-		}})
 	}
 	if err := o.addBatch(buildFirstBatch(o.state.LogPosition(), lineage, catalog, writes...), archive.Reference{}); err != nil {
 		return err

@@ -1,4 +1,3 @@
-import { AuditPanel } from "./audit.js";
 import { ElectionPanel } from "./elections.js";
 import { renderFreshness } from "./freshness.js";
 import { LookupPanel } from "./lookup.js";
@@ -15,7 +14,6 @@ import { UsagePanels } from "./usage.js";
 const traffic = new TrafficPanels();
 const elections = new ElectionPanel();
 const usage = new UsagePanels();
-const audit = new AuditPanel();
 const panels = [traffic, new MemberPanels(), new PositionPanels(), new SettingPanel(), new LookupPanel()];
 let snapshot;
 // refreshError is set while the last refresh has failed.
@@ -60,5 +58,4 @@ window.addEventListener("resize", renderClock);
 repeatTask(refreshCluster);
 repeatTask(() => elections.refreshRows());
 repeatTask(() => usage.refreshRows());
-repeatTask(() => audit.refreshRows());
 repeatTask(renderClock);
