@@ -11,8 +11,10 @@ const (
 	FeatureLevel2 FeatureLevel = 2
 	// FeatureLevel3 permits the formats of release v0.3.0.
 	FeatureLevel3 FeatureLevel = 3
-	// FeatureLevel4 permits the formats of the release after v0.3.0.
+	// FeatureLevel4 permits the formats of release v0.4.0.
 	FeatureLevel4 FeatureLevel = 4
+	// FeatureLevel5 permits the formats of the release after v0.4.0. A cluster can rise to it from any level.
+	FeatureLevel5 FeatureLevel = 5
 
 	// MaxFeatureLevel is the highest level that this binary can read.
 	MaxFeatureLevel = FeatureLevel(CurrentVersion)

@@ -9,12 +9,14 @@ type Version uint8
 const (
 	// Version3 is the protocol of release v0.3.0.
 	Version3 Version = 3
-	// Version4 is the protocol of the release after v0.3.0.
+	// Version4 is the protocol of release v0.4.0.
 	Version4 Version = 4
+	// Version5 is the protocol of the release after v0.4.0.
+	Version5 Version = 5
 
 	// OldestVersion and CurrentVersion bound the versions that this binary implements.
 	OldestVersion  = Version3
-	CurrentVersion = Version4
+	CurrentVersion = Version5
 )
 
 // VersionRange is an inclusive range of wire versions.
