@@ -203,7 +203,7 @@ func (c *connection) formatEpochClaim(pending *pendingBatch) string {
 	switch {
 	case !pending.plan.IsSplit && !pending.plan.FollowsUnknownBatch, !pending.run.IsIdempotent(), c.Store.GetFeatureLevel() < wire.FeatureLevel4:
 		return ""
-	case pending.plan.IsSplit && !pending.quirks.has(quirkRebuildsRetries):
+	case pending.plan.IsSplit && !pending.quirks.has(quirkRebuildsRetries) && c.Store.GetFeatureLevel() >= wire.FeatureLevel5:
 		return event.FormatKafkaBatchStart(pending.run.IDPrefix, int64(pending.plan.Sequences.First))
 	}
 	return pending.run.IDPrefix

@@ -53,6 +53,8 @@ const (
 	quirkMergesFetches
 	// quirkRetriesUnsupportedTransaction means that only an authorization error ends the search for a transaction coordinator. The client prints the message.
 	quirkRetriesUnsupportedTransaction
+	// quirkStallsAfterThrottle means that a producer sleeps until its next unrelated timeout after any throttle time.
+	quirkStallsAfterThrottle
 )
 
 func (q quirkSet) has(quirk quirkSet) bool { return q&quirk != 0 }
@@ -80,6 +82,7 @@ const (
 	kafkaJSFetchVersion       = 11
 	kafkaGoFetchVersion       = 10
 	kafkaPythonFetchVersion   = 10
+	kafkaPythonProduceVersion = 8
 	// kafkaPythonMetadataVersion is the first in which its admin client marks its lists of topics, and the last of its release 2.
 	kafkaPythonMetadataVersion = 8
 )
@@ -113,6 +116,9 @@ var quirkTable = []struct {
 	}},
 	{"kafka-python, which names its software only on its first connection", quirkMergesFetches, func(f *clientFingerprint) bool {
 		return f.softwareName == kafkaPythonSoftwareName || f.key == kmsg.Fetch && f.version <= kafkaPythonFetchVersion && f.softwareName == ""
+	}},
+	{"kafka-python, and others that name no software", quirkStallsAfterThrottle, func(f *clientFingerprint) bool {
+		return f.key == kmsg.Produce && (f.softwareName == kafkaPythonSoftwareName || f.softwareName == "" && f.version <= kafkaPythonProduceVersion)
 	}},
 	{"kafka-python 2.0.2, and others before Kafka 2.1", quirkRejectsEmptyBatch, func(f *clientFingerprint) bool {
 		return f.key == kmsg.Fetch && f.version < minEmptyBatchVersion

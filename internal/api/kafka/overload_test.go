@@ -59,3 +59,21 @@ func TestStoredBatchIsAnsweredWhileItsSuccessorIsPending(t *testing.T) {
 	answers[batchCount-1]()
 	conn.expectOffset(batchCount - 1)
 }
+
+// hang-3026.
+func TestKafkaPythonGetsNoThrottleTime(t *testing.T) {
+	for _, softwareName := range []string{"", kafkaPythonSoftwareName} {
+		calls, dial := startQuotaServer(t, servicetest.NewLog())
+		conn := dial(event.Quota{MaxRate: 1})
+		if conn.version = kafkaPythonProduceVersion; softwareName != "" {
+			conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: softwareName})
+		}
+		conn.sendBatch(testBatch{}, "a")
+		call := <-calls
+		time.Sleep(minThrottleTime)
+		call.finish(nil)
+		if millis := conn.readResponse(kmsg.Produce).(*kmsg.ProduceResponse).ThrottleMillis; millis != 0 {
+			t.Errorf("with the software name %q the throttle time is %d ms, expected none", softwareName, millis)
+		}
+	}
+}

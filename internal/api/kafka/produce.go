@@ -80,7 +80,9 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 			}
 			return nil, failure // A closed connection is the only error that such a producer can see.
 		}
-		response.ThrottleMillis = c.throttle.takeMillis()
+		if millis := c.throttle.takeMillis(); !received.quirks.has(quirkStallsAfterThrottle) {
+			response.ThrottleMillis = millis
+		}
 		return response, nil
 	}, nil
 }

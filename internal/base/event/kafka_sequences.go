@@ -65,7 +65,7 @@ func ParseKafkaSequences[Text string | []byte](requestID Text, eventCount int) (
 // kafkaBatchStartSuffix follows the sequence of FormatKafkaBatchStart, which thus is no batch's request ID.
 const kafkaBatchStartSuffix = "+"
 
-// FormatKafkaBatchStart adds the first sequence of a record's batch to epoch, which ParseKafkaEpoch accepts.
+// FormatKafkaBatchStart adds the first sequence of a record's batch to epoch, which ParseKafkaEpoch accepts. It needs feature level 5.
 func FormatKafkaBatchStart(epoch string, firstSequence int64) string {
 	return epoch + strconv.FormatInt(firstSequence, 10) + kafkaBatchStartSuffix
 }

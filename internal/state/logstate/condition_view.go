@@ -14,6 +14,8 @@ type ConditionView struct {
 	AppliedIndex       event.Index
 	FeatureLevel       wire.FeatureLevel
 	VersionMemoryBytes int
+	// StartOffset is the first offset that no trim has removed.
+	StartOffset event.Offset
 
 	machine         *Machine
 	versionedTopics map[string]bool
@@ -25,7 +27,7 @@ type ConditionView struct {
 // GetConditionView returns the view at LogPosition.
 func (m *Machine) GetConditionView() *ConditionView {
 	return &ConditionView{
-		AppliedIndex: m.logPosition.Index, FeatureLevel: m.featureLevel,
+		AppliedIndex: m.logPosition.Index, FeatureLevel: m.featureLevel, StartOffset: m.trim.Last.EndOffset,
 		VersionMemoryBytes: m.versions.CountMemoryBytes(), machine: m, versionedTopics: m.versionedTopics, hasRuns: len(m.versions.ListRuns()) > 0,
 	}
 }
@@ -41,7 +43,8 @@ func (v *ConditionView) IsVersionMemoryFull() bool {
 	return v.VersionMemoryBytes >= maxVersionMemoryBytes
 }
 
-func (v *ConditionView) getEntry(key string) (service.StateEntry, bool) {
+// GetEntry is Machine.Get.
+func (v *ConditionView) GetEntry(key string) (service.StateEntry, bool) {
 	v.machine.viewMutex.RLock()
 	defer v.machine.viewMutex.RUnlock()
 	return v.machine.Get(key)
@@ -49,7 +52,7 @@ func (v *ConditionView) getEntry(key string) (service.StateEntry, bool) {
 
 // GetEpoch returns the latest epoch of the writer with key, or 0.
 func (v *ConditionView) GetEpoch(key string) uint64 {
-	entry, _ := v.getEntry(key)
+	entry, _ := v.GetEntry(key)
 	var clusterID event.ClusterID
 	if v.getClusterID != nil {
 		clusterID = v.getClusterID()
@@ -59,7 +62,7 @@ func (v *ConditionView) GetEpoch(key string) uint64 {
 
 // GetCursor takes a key under CursorPrefix.
 func (v *ConditionView) GetCursor(key string) (_ CursorValue, exists bool) {
-	entry, exists := v.getEntry(key)
+	entry, exists := v.GetEntry(key)
 	return decodeCursorValue(entry), exists
 }
 

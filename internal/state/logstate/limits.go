@@ -26,8 +26,11 @@ const (
 // Below feature level 4 these keys share the quota of KafkaPrefix.
 const KafkaGroupPrefix = KafkaPrefix + "group/"
 
+// KafkaProducerPrefix starts the keys of idempotent Kafka producers, which are all the others under KafkaPrefix.
+const KafkaProducerPrefix = KafkaPrefix + "producer/"
+
 // The limits. They decide which records take effect, so all voters must agree on them. They also
-// keep each list within one transport frame, and a snapshot too below feature level 4.
+// keep each list within one transport frame, except that of all Kafka producers, and a snapshot too below feature level 4.
 const (
 	MaxKeyBytes       = 512
 	MaxValueBytes     = 64 << 10
@@ -45,6 +48,9 @@ const (
 	// From feature level 4 these apply to KafkaGroupPrefix.
 	MaxGroupKeys  = 10_000
 	MaxGroupBytes = 2 << 20
+	// From feature level 5 these apply to KafkaPrefix. They cover 9,000 producers with 12 partitions each, before and after a restart of all.
+	MaxProducerKeys  = 250_000
+	MaxProducerBytes = 32 << 20
 	// These apply to SettingPrefix.
 	MaxSettingKeys  = 100
 	MaxSettingBytes = 64 << 10

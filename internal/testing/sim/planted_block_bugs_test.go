@@ -21,7 +21,7 @@ var plantedBlockBugs = []struct {
 		"sequencer", "TestKafkaRecordWithItsOwnRequestIDStatesItsEpoch"},
 	{plantedBug{"new-leader-reads-a-stale-kafka-epoch", "write/sequencer/kafka_overlap.go", "appliedIndex < s.termStartIndex", "appliedIndex < 0"},
 		"sequencer", "TestNewLeaderTakesKafkaEpochsFromTheReplicatedState"},
-	{plantedBug{"leader-stores-an-abandoned-kafka-record", "write/sequencer/kafka_overlap.go", "sequences.First != ordered.checkedFirst", "false"},
+	{plantedBug{"leader-stores-an-abandoned-kafka-record", "write/sequencer/kafka_overlap.go", "s.kafkaEntryIndex = s.lastIndex", "s.kafkaEntryIndex += 0"},
 		"sequencer", "TestKafkaRecordOfAnAbandonedBatchIsRefused"},
 	{plantedBug{"batch-keeps-a-frame-with-other-appends", "base/event/payload_frame.go",
 		"if start != position {", "if start != position && i == end {"},

@@ -149,6 +149,9 @@ func (s *Sequencer) removeAttempt(current *attempt) {
 	if current.predecessor != nil {
 		s.ids.release(current.predecessor)
 	}
+	if current.chain != nil {
+		current.chain.attemptCount--
+	}
 	s.pending.remove(current)
 }
 

@@ -22,7 +22,12 @@ type chainState struct {
 	refusedSequence uint64
 	// held holds the attempts with a sequence above settledCount.
 	held sequenceHeap
+	// attemptCount counts the attempts that refer to this state.
+	attemptCount int
 }
+
+// isInUse keeps the state in Sequencer.chains. Its attempts would otherwise settle a state that no successor finds.
+func (c *chainState) isInUse() bool { return c.attemptCount > 0 }
 
 // getChain returns the state of position's chain, updated with position.SettledCount.
 func (s *Sequencer) getChain(position chain.Position) *chainState {
@@ -37,6 +42,7 @@ func (s *Sequencer) getChain(position chain.Position) *chainState {
 
 func (s *Sequencer) joinChain(admitted *attempt) {
 	admitted.chain = s.getChain(admitted.ChainPosition)
+	admitted.chain.attemptCount++
 	if admitted.chain.refusedSequence == admitted.ChainPosition.Sequence {
 		admitted.chain.refusedSequence = noRefusal
 	}
@@ -95,6 +101,7 @@ func (s *Sequencer) holdInChain(current *attempt) {
 // settleAttempt ends the attempt's part in its chain.
 func (s *Sequencer) settleAttempt(current *attempt) {
 	s.advanceChain(current.chain, current.ChainPosition.Sequence+1)
+	current.chain.attemptCount--
 	current.chain = nil
 }
 

@@ -130,3 +130,24 @@ func TestRandomSchedulesKeepChainOrder(t *testing.T) {
 		}
 	})
 }
+
+// hang-3105.
+func TestChainWithAWaitingAttemptIsNeverEvicted(t *testing.T) {
+	h := newHarness(t, GetDefaultLimits())
+	h.chains.RetainedCount = 4
+	calls := h.prepareChain("a", "b")
+	calls[0].request.Append.After = "later"
+	h.submitCall(calls[0])
+	h.finishLookups()
+	for chainID := range uint64(5 * h.chains.RetainedCount) {
+		h.RefuseSuccessors(chain.Position{ChainID: 2 + chainID})
+	}
+	h.submitCall(calls[1])
+	h.submitAppend("later", "")
+	h.finishLookups()
+	h.commitAll()
+	h.requireLog("later", "a", "b")
+	if h.chains.Get(1).isInUse() {
+		t.Error("the chain is in use without an attempt")
+	}
+}

@@ -51,6 +51,7 @@ func (s *Sequencer) NextControlBatch(queue *ControlQueue, timestamp event.Timest
 	draft := &event.UnencodedBatch{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, FeatureLevel: queue.featureLevel, ControlRecords: queue.records}
 	s.lastIndex++
 	s.conditions.RecordControlBatch(queue.records, s.lastIndex)
+	s.recordKafkaEntries(queue.records)
 	s.window.add(inflightBatch{endOffset: s.endOffset, byteCount: queue.byteCount, builtAt: clock.Never})
 	*queue = ControlQueue{lastTerm: s.term, lastIndex: s.lastIndex}
 	return draft

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
 
@@ -118,4 +119,24 @@ func TestUncommittedAppendIsUnknownAtDeadline(t *testing.T) {
 	retry := h.submitAppend("x", "")
 	h.commitAll()
 	h.requireReceipt(retry, 1, true)
+}
+
+// hang-3025.
+func TestTrimmedAppendOfThisTermCausesNoConflict(t *testing.T) {
+	h := newHarness(t, GetDefaultLimits())
+	h.submitAppend("trimmed", "")
+	h.submitAppend("kept", "")
+	h.commitAll()
+	h.GetConditionView = func() *logstate.ConditionView {
+		return &logstate.ConditionView{AppliedIndex: h.commitIndex, StartOffset: 2}
+	}
+	submitOtherContent := func(requestID, data string) *call {
+		return h.submitCall(h.prepareCall(newAppend(requestID, "", data), testTimeout))
+	}
+	h.requireError(problem.RequestIDConflict, submitOtherContent("kept", "second"))
+	stored := submitOtherContent("trimmed", "second")
+	h.commitAll()
+	h.requireReceipt(stored, 3, false)
+	h.requireReceipt(submitOtherContent("trimmed", "second"), 3, true)
+	h.requireError(problem.RequestIDConflict, submitOtherContent("trimmed", "third"))
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
 
-// idStatus is what the sequencer knows about a request ID. It only rises during a term.
+// idStatus is what the sequencer knows about a request ID. It only rises while an attempt refers to it.
 type idStatus uint8
 
 const (
@@ -113,3 +113,14 @@ func (t *idTable) evictBefore(endOffset event.Offset, retainedCount int) {
 
 // isLogCovered reports whether the index and the table together cover the whole log.
 func (t *idTable) isLogCovered() bool { return t.indexedOffset >= t.firstOffset }
+
+// freeTrimmedID takes a committed state. It prevents a conflict with a trimmed append, which the sender could neither look up nor compare.
+// idTable.ordered has the newest append with the ID, so all earlier ones are trimmed too.
+func (s *Sequencer) freeTrimmedID(request *Request, state *idState) {
+	if state.referenceCount > 1 || request.HasContentOf(state.original) || s.GetConditionView == nil {
+		return
+	}
+	if view := s.GetConditionView(); view != nil && state.original.Offset < view.StartOffset {
+		state.status = statusAbsent
+	}
+}

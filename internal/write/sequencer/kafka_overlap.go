@@ -1,8 +1,12 @@
 package sequencer
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
 // A Kafka batch's request ID has only its last sequence, so a batch that reuses the sequences of
@@ -31,9 +35,17 @@ func (a *attempt) isKafkaBatchWithUnreadPredecessor() bool {
 type orderedSequences struct {
 	end   int64
 	index event.Index
-	// hasStoredStart means that end is at least what Sequencer.FindKafkaSequenceStart has returned for the batch that starts at checkedFirst.
-	hasStoredStart bool
-	checkedFirst   int64
+	// checkedIndex is the applied index of the last Sequencer.FindKafkaSequenceStart, whose start end includes.
+	checkedIndex event.Index
+}
+
+// recordKafkaEntries takes the records of the last built batch. A fence thus holds once its write has returned.
+func (s *Sequencer) recordKafkaEntries(records []event.ControlRecord) {
+	if slices.ContainsFunc(records, func(record event.ControlRecord) bool {
+		return strings.HasPrefix(record.Key, logstate.KafkaProducerPrefix)
+	}) {
+		s.kafkaEntryIndex = s.lastIndex
+	}
 }
 
 func isKafkaEpoch(after string) bool {
@@ -54,14 +66,12 @@ func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
 		}
 	}
 	ordered := s.kafkaSequences.Get(sequences.ProducerKey)
-	// Records with their own request IDs claim no sequences, so only the replicated state shows that their batch is abandoned.
-	hasBatchStart := !isBatch && event.IsKafkaBatchStart(source)
-	if (!ordered.hasStoredStart || hasBatchStart && sequences.First != ordered.checkedFirst) && s.FindKafkaSequenceStart != nil {
+	if ordered.checkedIndex < s.kafkaEntryIndex && s.FindKafkaSequenceStart != nil {
 		start, appliedIndex := s.FindKafkaSequenceStart(event.GetKafkaProducerName(source))
 		if appliedIndex < s.termStartIndex {
 			return errEpochsUnknown
 		}
-		ordered.end, ordered.hasStoredStart, ordered.checkedFirst = max(ordered.end, start), true, sequences.First
+		ordered.end, ordered.checkedIndex = max(ordered.end, start), appliedIndex
 	}
 	lastEnd := ordered.end
 	if s.GetIndexedSequenceEnd != nil {
@@ -70,7 +80,7 @@ func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
 	switch {
 	case sequences.IsFencedBy(lastEnd):
 		return errEpochFenced
-	case hasBatchStart && sequences.First < ordered.end:
+	case !isBatch && event.IsKafkaBatchStart(source) && sequences.First < ordered.end:
 		return problem.ErrAbandonedBatch
 	case !isBatch, request.After == "" && !sequences.IsFirstOfEpoch():
 		// Records with their own request IDs, and the batch that follows them, claim only their epoch. Their sequences may be reused.

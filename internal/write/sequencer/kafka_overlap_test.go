@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
 
@@ -133,7 +134,12 @@ func TestKafkaRecordOfAnAbandonedBatchIsRefused(t *testing.T) {
 	}
 	// Without a fence, a producer may return to an earlier sequence.
 	stored := []*call{submitRecord("a", 5), submitRecord("b", 0)}
+	var queue ControlQueue
+	_ = queue.Add(event.ControlRecord{StateWrite: event.StateWrite{Key: logstate.KafkaProducerPrefix + "7/5ca1-3", Value: []byte{1}}})
+	h.commitAll()
+	h.batches = append(h.batches, h.NextControlBatch(&queue, 0).Encode(event.CodecNone).AttachTo(h.getLogLogPosition()))
 	start = 2
+	h.requireError(problem.PredecessorMissing, submitRecord("rest of b", 0))
 	stored = append(stored, submitRecord("d", 2))
 	h.requireError(problem.PredecessorMissing, submitRecord("c", 0))
 	start = 0 // The producer's entry is evicted.

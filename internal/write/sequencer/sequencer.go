@@ -69,6 +69,8 @@ type Sequencer struct {
 	conditions *condition.Checker
 	// kafkaSequences is keyed by event.KafkaSequences.ProducerKey.
 	kafkaSequences chain.Table[orderedSequences]
+	// kafkaEntryIndex is that of the last batch that may change a result of FindKafkaSequenceStart.
+	kafkaEntryIndex event.Index
 
 	// pending holds every attempt. Each is also in one list or one chain's heap.
 	pending attemptSet
@@ -105,16 +107,19 @@ type Sequencer struct {
 // New returns the sequencer of the leader of log position.Term. log position must be committed and end the log.
 func New(limits Limits, logPosition event.LogPosition) *Sequencer {
 	return &Sequencer{
-		limits:         limits,
-		term:           logPosition.Term,
-		termStartIndex: logPosition.Index,
-		lastIndex:      logPosition.Index,
-		endOffset:      logPosition.EndOffset,
-		commitIndex:    logPosition.Index,
-		ids:            idTable{states: newIDMap(), ordered: newOrderedIDs(), firstOffset: logPosition.EndOffset, committedOffset: logPosition.EndOffset},
-		conditions:     condition.NewChecker(logPosition.Index),
-		nextExpiry:     clock.Never,
-		nextBatchAt:    clock.Never,
+		limits:          limits,
+		term:            logPosition.Term,
+		termStartIndex:  logPosition.Index,
+		lastIndex:       logPosition.Index,
+		endOffset:       logPosition.EndOffset,
+		commitIndex:     logPosition.Index,
+		ids:             idTable{states: newIDMap(), ordered: newOrderedIDs(), firstOffset: logPosition.EndOffset, committedOffset: logPosition.EndOffset},
+		chains:          chain.Table[*chainState]{RetainedCount: chain.ClusterRetainedCount, IsInUse: (*chainState).isInUse},
+		kafkaSequences:  chain.Table[orderedSequences]{RetainedCount: chain.ClusterRetainedCount},
+		kafkaEntryIndex: logPosition.Index,
+		conditions:      condition.NewChecker(logPosition.Index),
+		nextExpiry:      clock.Never,
+		nextBatchAt:     clock.Never,
 	}
 }
 
@@ -154,6 +159,9 @@ func (s *Sequencer) Submit(now clock.Instant, requests []Request) {
 
 func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint64) {
 	state := s.acquireID(request.Append.RequestID, hash, request.AbsentBefore)
+	if state.status == statusCommitted {
+		s.freeTrimmedID(request, state)
+	}
 	markIfDuplicate(request, state)
 	switch orderDeadline := s.getOrderDeadline(now, request); {
 	case s.hasSteppedDown:

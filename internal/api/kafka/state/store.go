@@ -33,7 +33,7 @@ const (
 	closedProducerVersion  = 3
 
 	groupPrefix    = logstate.KafkaGroupPrefix
-	producerPrefix = logstate.KafkaPrefix + "producer/"
+	producerPrefix = logstate.KafkaProducerPrefix
 	// barrierKey never exists.
 	barrierKey = logstate.KafkaPrefix + "barrier"
 )

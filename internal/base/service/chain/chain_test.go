@@ -9,7 +9,7 @@ import (
 
 func TestTableDiscardsOnlyUnusedChains(t *testing.T) {
 	var table Table[bool]
-	for chainID := range uint64(3 * generationSize) {
+	for chainID := range uint64(3 * defaultRetainedCount) {
 		if table.Set(chainID, true); !table.Get(0) {
 			t.Fatalf("chain 0 is in use and was discarded for chain %d", chainID)
 		}
