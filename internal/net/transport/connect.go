@@ -34,6 +34,10 @@ func (d Dialer) connectAddress(ctx context.Context, address string) (net.Conn, e
 		dialer.LocalAddr = &net.TCPAddr{IP: d.SourceIP}
 	}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
+	// The socket has its own timer for this deadline. If that fires first, callers would find ctx.Err() nil, and blame the peer.
+	if deadline, hasDeadline := ctx.Deadline(); err != nil && hasDeadline && !time.Now().Before(deadline) {
+		<-ctx.Done()
+	}
 	if cause := context.Cause(ctx); err != nil && errors.Is(cause, os.ErrDeadlineExceeded) {
 		// os.IsTimeout recognizes this type, and not the result of fmt.Errorf.
 		return nil, os.NewSyscallError(fmt.Sprintf("connect to %s within %s", address, d.ConnectTimeout), cause)
