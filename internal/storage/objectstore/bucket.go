@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -19,7 +18,9 @@ import (
 // bucketStore keeps objects below a prefix of an S3-compatible bucket.
 type bucketStore struct {
 	client *minio.Core
-	bucket string
+	// newListingClient returns a copy of client whose requests end with the context that getContext returns.
+	newListingClient func(getContext func() context.Context) (*minio.Core, error)
+	bucket           string
 	// prefix is empty or ends with a slash.
 	prefix string
 	// encryption is nil unless uploads must name their server-side encryption.
@@ -63,7 +64,7 @@ func (b bucketStore) OpenRange(ctx context.Context, key string, offset, length i
 		opened.finish()
 	}
 	switch response := minio.ToErrorResponse(err); {
-	case response.Code == minio.NoSuchKey:
+	case response.Code == minio.NoSuchKey, response.Code == minio.AccessDenied && b.isAbsentFromListing(ctx, key):
 		return nil, ErrNotFound
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, ErrMissing
@@ -92,40 +93,6 @@ func explainError(err error) error {
 		return fmt.Errorf("%w (the bucket is in region %.30q; correct endpoint and region in --archive)", err, response.Region)
 	}
 	return err
-}
-
-func (b bucketStore) ListKeys(ctx context.Context, directory string, visit func(string)) error {
-	return b.listObjects(ctx, minio.ListObjectsOptions{Prefix: b.prefix + formatPrefix(directory), Recursive: true}, visit)
-}
-
-// listObjects resumes a failed listing after its last key, because a long one might otherwise never end.
-func (b bucketStore) listObjects(ctx context.Context, options minio.ListObjectsOptions, visit func(string)) error {
-	var lastKey string
-	return explainError(b.runCall(ctx, listingRetryDuration, func(attempt *call) error {
-		// A page lists its directories after its objects, so such a listing starts again.
-		if options.Recursive {
-			options.StartAfter = lastKey
-		}
-		for object := range b.client.ListObjectsIter(attempt.ctx, b.bucket, options) {
-			if object.Err != nil {
-				return object.Err
-			}
-			if object.Key > options.StartAfter {
-				lastKey, attempt.hasProgress = object.Key, options.Recursive
-				attempt.runUntimed(func() { visit(strings.TrimPrefix(object.Key, b.prefix)) })
-			}
-		}
-		return attempt.ctx.Err() // The iterator ends silently when its context does, and a partial list must not pass for the whole.
-	}))
-}
-
-func (b bucketStore) ListDirectories(ctx context.Context) (names []string, err error) {
-	err = b.listObjects(ctx, minio.ListObjectsOptions{Prefix: b.prefix}, func(key string) {
-		if name, _, isDirectory := strings.Cut(key, "/"); isDirectory && !slices.Contains(names, name) {
-			names = append(names, name)
-		}
-	})
-	return names, err
 }
 
 func (b bucketStore) DeleteObject(ctx context.Context, key string) error {

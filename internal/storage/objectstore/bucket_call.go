@@ -29,8 +29,6 @@ type call struct {
 	cancel       context.CancelCauseFunc
 	stallTimer   *time.Timer
 	stallTimeout time.Duration
-	// hasProgress restarts the retries of a long listing.
-	hasProgress bool
 }
 
 // runCall repeats attempt after a transient error: once, and with retriesThrottling for up to maxRetryDuration while the store throttles.
@@ -52,9 +50,7 @@ func (p callPolicy) beginCall(ctx context.Context, maxRetryDuration time.Duratio
 		} else if current.ctx.Err() != nil {
 			return current, context.Cause(current.ctx)
 		}
-		if current.finish(); current.hasProgress {
-			retryCount, deadline = 0, time.Now().Add(maxRetryDuration)
-		}
+		current.finish()
 		mayRetry := retryCount == 0 && isTransient(err) || p.retriesThrottling && IsThrottled(err) && time.Now().Before(deadline)
 		if !mayRetry || !notify.Sleep(ctx, backoff.AddJitter(retryBackoff.GetNthDelay(retryCount), rand.Float64())) {
 			return current, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -58,14 +59,20 @@ func openBucket(config Config) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	// callPolicy makes the retries.
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.New(keys), Secure: endpoint.Scheme == "https", Region: region, MaxRetries: 1, Transport: listingValidator{transport},
-	})
-	if err != nil {
-		return nil, fmt.Errorf("the endpoint in --archive: %w", err)
+	sharedKeys := credentials.New(keys)
+	newClient := func(transport http.RoundTripper) (*minio.Core, error) {
+		// callPolicy makes the retries.
+		client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: sharedKeys, Secure: endpoint.Scheme == "https", Region: region, MaxRetries: 1, Transport: transport})
+		if err != nil {
+			return nil, fmt.Errorf("the endpoint in --archive: %w", err)
+		}
+		client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
+		return client, nil
 	}
-	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
+	client, err := newClient(transport)
+	if err != nil {
+		return nil, err
+	}
 	if err := checkAmazonRegion(endpoint, region); err != nil {
 		return nil, err
 	}
@@ -73,7 +80,12 @@ func openBucket(config Config) (Store, error) {
 	if config.RetriesThrottling {
 		policy.stallTimeout = commandStallTimeout
 	}
-	return bucketStore{client: client, bucket: location.Host, prefix: formatPrefix(location.Path), encryption: encryption, callPolicy: policy}, nil
+	return bucketStore{
+		client: client, bucket: location.Host, prefix: formatPrefix(location.Path), encryption: encryption, callPolicy: policy,
+		newListingClient: func(getContext func() context.Context) (*minio.Core, error) {
+			return newClient(contextTransport{listingValidator{transport}, getContext})
+		},
+	}, nil
 }
 
 // selectEncryption returns nil if uploads are to get the bucket's default.
