@@ -51,9 +51,7 @@ type Config struct {
 	Options
 	Store objectstore.Store
 	Voter Voter
-	// Name is one of VoterNames, which is sorted.
-	Name       string
-	VoterNames []string
+	Name  string
 	// IsAccepted, unless nil, reports whether this voter may write to Store.
 	IsAccepted func() bool
 	// IsStateBehind, unless nil, reports whether this voter is rebuilding its replicated state.
@@ -81,6 +79,7 @@ type Archiver struct {
 	listedCatalog atomic.Pointer[Catalog]
 	isRegistered  atomic.Bool
 	manifest      atomic.Pointer[confirmedManifest]
+	manifestWatch manifestWatch
 	successors    *SuccessorTracker
 	repairer      *repairer
 	// isSuccessionAnnounced means that this process has told the parent that it is superseded.
@@ -170,5 +169,22 @@ func (a *Archiver) getRecord() Record {
 }
 
 func (a *Archiver) newWriter(clusterID event.ClusterID) Writer {
-	return Writer{Reader: a.reader, ClusterID: clusterID, VoterNames: a.config.VoterNames, pacing: pacing{a.config.Scheduler, background.ClassArchiveUpload}}
+	return Writer{Reader: a.reader, ClusterID: clusterID, VoterNames: a.listVoterNames(), pacing: pacing{a.config.Scheduler, background.ClassArchiveUpload}}
+}
+
+// listVoterNames returns the current names, which `quorlog voters assign` can change, in an order on which all voters agree.
+func (a *Archiver) listVoterNames() (names []string) {
+	for _, voter := range a.voter.ListVoters() {
+		names = append(names, voter.Name)
+	}
+	return names
+}
+
+// FindObjectEnd returns the last batch of the object that has the event at offset. It needs only the later objects.
+func (a *Archiver) FindObjectEnd(ctx context.Context, offset event.Offset) (event.LogPosition, error) {
+	found, err := a.reader.findObject(ctx, a.getReadCatalog(), feedplan.AtOffset(offset))
+	if err != nil {
+		return event.LogPosition{}, err
+	}
+	return found.last.End, nil
 }

@@ -110,7 +110,7 @@ func newCheckpointFixture(t *testing.T) *checkpointFixture {
 func (f *checkpointFixture) start() {
 	f.archiver = NewArchiver(Config{
 		Options: Options{Interval: time.Second, CheckpointEventCount: 10},
-		Store:   f.store, Voter: f.voter, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler),
+		Store:   f.store, Voter: f.voter, Name: "a", Logger: slog.New(slog.DiscardHandler),
 	})
 	index, err := dedup.Open(dedup.Config{FS: vfs.NewMemory(), Directory: "/index", Hash: dedup.SipHash, Archive: f.archiver.NewIndexReader()})
 	segmenttest.RequireNoError(f.t, errors.Join(err, f.archiver.registerVoter(f.t.Context())))

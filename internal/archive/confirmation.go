@@ -62,6 +62,9 @@ func (a *Archiver) ConfirmRange(ctx context.Context, after, limit event.Index, r
 // after index after in the next object, and returns that object's last index. No other voter's check can
 // replace it, because this voter may be the last that has these batches.
 func (a *Archiver) confirmObject(ctx context.Context, catalog Catalog, after event.Index, read LogReader) (event.Index, error) {
+	if err := a.checkDirectoryConfirmed(ctx); err != nil {
+		return 0, err
+	}
 	if err := a.confirmManifest(ctx, catalog, probeInterval); err != nil {
 		return 0, err
 	}

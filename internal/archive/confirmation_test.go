@@ -23,7 +23,7 @@ func buildBlockArchive(t *testing.T) (*Archiver, *memoryStore, *memoryVoter, []R
 	}
 	store, catalog, objects := buildArchive(t, voter.log, 10)
 	voter.record = Record{Catalog: catalog, Uploader: "b"}
-	archiver := NewArchiver(Config{Store: store, Voter: voter, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler)})
+	archiver := NewArchiver(Config{Store: store, Voter: voter, Name: "a", Logger: slog.New(slog.DiscardHandler)})
 	segmenttest.RequireNoError(t, errors.Join(archiver.registerVoter(t.Context()), archiver.confirmManifest(t.Context(), catalog, 0)))
 	return archiver, store, voter, objects
 }

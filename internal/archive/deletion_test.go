@@ -58,7 +58,7 @@ func (s *crashingStore) OpenRange(ctx context.Context, key string, offset, lengt
 func runDeletionPass(t *testing.T, store objectstore.Store, voter *memoryVoter, last event.LogPosition) error {
 	voter.state.Store(LedgerKey, BuildLedgerWrite(trimplan.Ledger{Expired: logstate.Trim{Last: last}}, 0).Value)
 	archiver := NewArchiver(Config{
-		Store: store, Voter: voter, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler),
+		Store: store, Voter: voter, Name: "a", Logger: slog.New(slog.DiscardHandler),
 		GetLogStart: func() event.LogPosition { return last },
 	})
 	return deleter{archiver, map[event.ClusterID]event.Index{}}.deleteExpiredObjects(t.Context(), last)

@@ -19,7 +19,8 @@ import (
 var successorID = event.ClusterID{2}
 
 func newTestArchiver(store *memoryStore, voter *memoryVoter, name string, voterNames ...string) *Archiver {
-	return NewArchiver(Config{Store: store, Voter: voter, Name: name, VoterNames: voterNames, Logger: slog.New(slog.DiscardHandler)})
+	voter.voterNames = voterNames
+	return NewArchiver(Config{Store: store, Voter: voter, Name: name, Logger: slog.New(slog.DiscardHandler)})
 }
 
 // startLeader runs the loops of the only voter of clusterID, until the returned function is called or the test ends.

@@ -39,6 +39,7 @@ func (a *Archiver) confirmManifest(ctx context.Context, catalog Catalog, maxAge 
 	clusterID := a.voter.GetClusterID()
 	manifest, err := a.reader.ReadManifest(ctx, clusterID)
 	if err == nil {
+		a.manifestWatch.observeManifest(manifest, manifestProgress{a.getLedger().Expired.Last.Index, a.voter.GetLeadership().Commit.EndOffset}, time.Now())
 		a.manifest.Store(&confirmedManifest{clusterID: clusterID, lastObject: manifest.LastObject, time: time.Now()})
 		return nil
 	}

@@ -31,6 +31,9 @@ func (a *Archiver) probeArchive(ctx context.Context, record Record) error {
 	}
 	writer := a.newWriter(a.voter.GetClusterID())
 	if !a.isRegistered.Load() || writer.checkRegistrations(ctx) != nil {
+		if err := a.markUnconfirmedDirectory(ctx); err != nil {
+			return err
+		}
 		if err := a.registerVoter(ctx); err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ import (
 // refused record of another uploader.
 func buildRecordedArchive(t *testing.T, objectCount int) (archiver *Archiver, store *memoryStore, voter *memoryVoter, objects []Reference) {
 	store, voter = &memoryStore{}, &memoryVoter{}
-	archiver = NewArchiver(Config{Store: store, Voter: voter, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler)})
+	archiver = NewArchiver(Config{Store: store, Voter: voter, Name: "a", Logger: slog.New(slog.DiscardHandler)})
 	writer := archiver.newWriter(testClusterID)
 	segmenttest.RequireNoError(t, writer.RegisterVoter(t.Context(), "a"))
 	var writes []event.ControlRecord

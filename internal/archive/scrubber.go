@@ -44,7 +44,7 @@ func (s *scrubber) run(ctx context.Context) {
 	config := &s.archiver.config
 	for config.ScrubAge != ScrubOff && notify.Sleep(ctx, scrubInterval) {
 		record := s.archiver.getRecord()
-		isPreferred := rankUploader(config.Name, config.VoterNames, record.Uploader, config.Voter.GetLeadership().Leader) == 0
+		isPreferred := rankUploader(config.Name, s.archiver.listVoterNames(), record.Uploader, config.Voter.GetLeadership().Leader) == 0
 		if isPreferred && !time.Now().Before(s.nextProbeTime) {
 			s.scrubNextObject(ctx, record.Catalog)
 		}

@@ -69,7 +69,7 @@ func TestScrubberReadsOnlyObjectsUpToItsAge(t *testing.T) {
 				isRead[key] = true
 				return nil
 			}
-			config := Config{Store: store, Voter: &memoryVoter{log: log, record: Record{Catalog: catalog}}, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler)}
+			config := Config{Store: store, Voter: &memoryVoter{log: log, record: Record{Catalog: catalog}}, Name: "a", Logger: slog.New(slog.DiscardHandler)}
 			segmenttest.RequireNoError(t, config.ScrubAge.Set(text))
 			ctx, cancel := context.WithTimeout(t.Context(), 2*minScrubPassDuration)
 			defer cancel()

@@ -19,6 +19,8 @@ import (
 
 // memoryVoter implements the part of Voter that retention uses.
 type memoryVoter struct {
+	// voterNames defaults to "a".
+	voterNames []string
 	Voter
 	log            []event.Batch
 	base           event.LogPosition
@@ -35,7 +37,6 @@ type memoryVoter struct {
 }
 
 func (v *memoryVoter) GetClusterID() event.ClusterID        { return *cmp.Or(v.clusterID, &testClusterID) }
-func (*memoryVoter) ListVoters() []service.Endpoint         { return nil }
 func (v *memoryVoter) GetLeadership() service.Leadership    { return v.leadership }
 func (v *memoryVoter) FindMissingPrefix() event.Index       { return v.missingIndex }
 func (v *memoryVoter) GetBase() event.LogPosition           { return v.base }
@@ -102,4 +103,14 @@ func TestSeveralLostNewestObjectsAreWrittenAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+func (v *memoryVoter) ListVoters() (voters []service.Endpoint) {
+	for _, name := range v.voterNames {
+		voters = append(voters, service.Endpoint{Name: name})
+	}
+	if voters == nil {
+		return []service.Endpoint{{Name: "a"}}
+	}
+	return voters
 }

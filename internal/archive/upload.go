@@ -85,7 +85,7 @@ func (a *Archiver) addNewObject(ctx context.Context, writer Writer, catalog Cata
 func rankUploader(name string, voterNames []string, lastUploader, leader string) int {
 	ranked := append([]string{lastUploader}, slices.DeleteFunc(slices.Clone(voterNames), func(other string) bool { return other == lastUploader })...)
 	ranked = slices.DeleteFunc(ranked, func(other string) bool { return other == leader || !slices.Contains(voterNames, other) })
-	return slices.Index(append(ranked, leader), name)
+	return slices.Index(append(ranked, leader, name), name) // A voter that has no slot yet comes last.
 }
 
 // awaitDueBatches returns the next object's batches, once it is this voter's turn to upload them.
@@ -94,12 +94,12 @@ func (a *Archiver) awaitDueBatches(ctx context.Context, record Record) (batches 
 	takeoverDelay := minTakeoverDelay + time.Duration(maxBytes)*time.Second/takeoverBytesPerSecond
 	var dueTime, revocationTime time.Time
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, pollInterval) {
-		leadership, clusterID := a.voter.GetLeadership(), a.voter.GetClusterID()
-		rank := rankUploader(a.config.Name, a.config.VoterNames, record.Uploader, leadership.Leader)
+		leadership, clusterID, voterNames := a.voter.GetLeadership(), a.voter.GetClusterID(), a.listVoterNames()
+		rank := rankUploader(a.config.Name, voterNames, record.Uploader, leadership.Leader)
 		delay := takeoverDelay * time.Duration(rank)
 		// With a quorum, one of the voters with these ranks is running.
 		revocationDelay := delay
-		if rank <= len(a.config.VoterNames)/2 {
+		if rank <= len(voterNames)/2 {
 			revocationDelay = revocationTakeoverDelay * time.Duration(rank)
 		}
 		if clusterID.IsZero() || time.Since(startTime) < revocationDelay {

@@ -53,7 +53,7 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus) (*ti
 	}
 	objects, err := objectstore.Open(options.Config)
 	t.archiver = archive.NewArchiver(archive.Config{
-		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.mesh.initialNames, Scheduler: host.Scheduler, Logger: c.logger,
+		Options: options, Store: objects, Voter: t, Name: host.Config.Name, Scheduler: host.Scheduler, Logger: c.logger,
 		IsAccepted: c.isVerified, GetLogStart: t.getLogStart, ReadAheadBytes: host.Config.Memory.ColdBatchBytes,
 		IsStateBehind: func() bool { return c.state.IsBehind() },
 	})

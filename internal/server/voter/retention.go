@@ -64,8 +64,12 @@ func (t *tieredLog) describeRetention(uptime time.Duration) trimplan.Input {
 func (t *tieredLog) advanceLedger(ctx context.Context, ledger trimplan.Ledger, version event.Index, input trimplan.Input) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
+	var warning *string
 	if ledger.NeedsFirstTime(input) {
-		input.FirstTime = t.findFirstTime(ctx, input.Trim.Last.EndOffset)
+		var err error
+		if input.FirstTime, err = t.findFirstTime(ctx, input.Trim.Last.EndOffset); err != nil {
+			warning = new(fmt.Sprintf("the retention cannot start, because it cannot read the time of the first event, and retries: %v", err))
+		}
 	}
 	advanced := ledger.Advance(input)
 	if !advanced.IsEqual(ledger) {
@@ -73,7 +77,6 @@ func (t *tieredLog) advanceLedger(ctx context.Context, ledger trimplan.Ledger, v
 			return // The next step repeats it.
 		}
 	}
-	var warning *string
 	if trimTime := advanced.GetTrimTime(input); trimTime > 0 {
 		switch result, err := t.TrimLog(ctx, service.TrimRequest{BeforeTime: trimTime.Time()}); {
 		case err != nil:
@@ -86,14 +89,20 @@ func (t *tieredLog) advanceLedger(ctx context.Context, ledger trimplan.Ledger, v
 	t.retentionWarning.Store(warning)
 }
 
-// findFirstTime returns the timestamp of the event at startOffset, the log's last timestamp if it has no event, or 0 after a failure.
-func (t *tieredLog) findFirstTime(ctx context.Context, startOffset event.Offset) event.Timestamp {
+// findFirstTime returns the timestamp of the event at startOffset, or the log's last timestamp if it has no event.
+// If that event's object is lost or offline, it returns the object's last timestamp, so that the first trim passes the object.
+func (t *tieredLog) findFirstTime(ctx context.Context, startOffset event.Offset) (event.Timestamp, error) {
 	if end := t.consensus.log.LogPosition(); end.EndOffset <= startOffset {
-		return end.Timestamp
+		return end.Timestamp, nil
 	}
-	first, err := t.ReadBatchAt(ctx, startOffset)
-	if err != nil {
-		return 0
+	readContext, cancel := context.WithTimeout(ctx, service.DefaultTimeout/2)
+	defer cancel()
+	first, err := t.ReadBatchAt(readContext, startOffset)
+	if err == nil {
+		return first.Timestamp(), nil
+	} else if t.archiver == nil || startOffset >= t.Base().EndOffset {
+		return 0, err
 	}
-	return first.Timestamp()
+	end, err := t.archiver.FindObjectEnd(ctx, startOffset)
+	return end.Timestamp, err
 }

@@ -3,7 +3,7 @@ import base64
 import os
 
 from harness import IS_CONTROL, wait_until
-from lib_known import set_voter_count
+from lib_known import confirm_archive_directory, set_voter_count
 from lib_reads import append_lines, append_until_removed, create_archiving_cluster, list_archive_objects
 
 
@@ -25,6 +25,7 @@ def start_cluster_with_lost_object():
     follower.flags += ["--cache-size", "1MiB", "--tail-size", "1MiB"]  # The log exceeds the cache.
     gateway.flags += ["--tail-size", "1MiB"]
     cluster.start_until_ready()
+    confirm_archive_directory()
     append_object(cluster, "first", ["parcel", "parcel", "parcel", "other"])
     _, before_time = append_object(cluster, "second", ["padding"])
     append_object(cluster, "third", ["padding"])

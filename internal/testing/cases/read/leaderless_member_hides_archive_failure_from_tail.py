@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 from harness import IS_CONTROL, QUORLOG, drop_packets, expect, poll_until, run_case, start_process, wait_until
-from lib_known import set_voter_count
+from lib_known import confirm_archive_directory, set_voter_count
 from lib_reads import append_until_removed, create_archiving_cluster
 
 
@@ -15,6 +15,7 @@ def check_tail_fails():
     cluster = set_voter_count(create_archiving_cluster(), 1)
     gateway, voter = cluster.add_member("gateway"), cluster.voters[0]
     cluster.start_until_ready()
+    confirm_archive_directory()
     append_until_removed(cluster)
     os.rename("archive", "archive-unmounted")
     if not IS_CONTROL:
