@@ -127,7 +127,7 @@ func TestIndexOfEveryReleaseMovesToTheArchive(t *testing.T) {
 			fixture.config.Archive.CheckpointEventCount = windowEventCount / 2
 			cluster := fixture.startCluster()
 			offset := cluster.archiveRequestID("upgraded")
-			requireDuplicatesBefore(t, cluster.native, offset+1)
+			requireDuplicatesBetween(t, cluster.native, 0, offset+1)
 			cluster.requireIntactDisks()
 		})
 	}

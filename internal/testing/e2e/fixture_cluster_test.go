@@ -32,14 +32,16 @@ var fixtureCommands = map[string][]string{
 	"events.jsonl": {"read", "--format", "jsonl"},
 	"cursors.json": {"cursors", "--json"},
 	"tokens.json":  {"token", "list", "--json"},
-	topicsOutput:   {"topics", "--json"},
+	"topics.json":  {"topics", "--json"},
+	"writers.json": {"writers", "--json"},
 }
 
-// topicsOutput is in the fixtures from v0.3.0 on.
-const topicsOutput = "topics.json"
+// laterOutputs are absent from the fixtures of releases that lacked the command.
+var laterOutputs = []string{"topics.json", "writers.json"}
 
-// adminTokenRecord is not compared: a fixture holds no private key, so each run has new credentials.
-var adminTokenRecord = regexp.MustCompile(`\{[^{}]*"name":"admin"[^{}]*\},`)
+// uncomparedOutput matches the admin's token, because a fixture holds no private key and each run has new credentials.
+// It also matches a writer's epoch, which every fork and restore changes.
+var uncomparedOutput = regexp.MustCompile(`\{[^{}]*"name":"admin"[^{}]*\},|"epoch":\d+,`)
 
 // fixture is the directory of a secure cluster, which holds its archive too.
 type fixture struct {
@@ -84,7 +86,7 @@ func (f *fixture) requireSavedOutputs(cluster kafkaCluster, outputDirectory stri
 	f.t.Helper()
 	for name, arguments := range fixtureCommands {
 		expected, err := os.ReadFile(filepath.Join(f.config.Directory, outputDirectory, name))
-		if name == topicsOutput && os.IsNotExist(err) {
+		if slices.Contains(laterOutputs, name) && os.IsNotExist(err) {
 			continue
 		}
 		requireNoError(f.t, err)
@@ -96,7 +98,7 @@ func (f *fixture) requireSavedOutputs(cluster kafkaCluster, outputDirectory stri
 }
 
 func decodeJSONValues(t *testing.T, text string) (values []any) {
-	decoder := json.NewDecoder(strings.NewReader(adminTokenRecord.ReplaceAllString(text, "")))
+	decoder := json.NewDecoder(strings.NewReader(uncomparedOutput.ReplaceAllString(text, "")))
 	for decoder.UseNumber(); decoder.More(); {
 		var value any
 		requireNoError(t, decoder.Decode(&value))

@@ -12,6 +12,9 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 )
 
+// From v0.4.0 on, a fixture's log is trimmed, and with it the only event of this key.
+const trimmedTopic, trimmedKey = "trimmed-payments", "P-1"
+
 func TestDataOfEveryReleasedVersionOpens(t *testing.T) {
 	t.Parallel()
 	files, err := os.ReadDir(fixtureDirectory)
@@ -54,15 +57,22 @@ func (f *fixture) requireStoredData(outputDirectory string) {
 	requireGroupsToResume(t, cluster)
 	receipt, err := cluster.native.Append(t.Context(), "new", client.Event{})
 	requireNoError(t, err)
-	requireDuplicatesBefore(t, cluster.native, receipt.Offset)
+	startOffset := client.Offset(waitForValue(t, cluster.GetMember("voter-1").FetchStatus).StartOffset)
+	requireDuplicatesBetween(t, connectToMember(t, cluster.GetMember("voter-1")), startOffset, receipt.Offset)
+	if startOffset > 0 {
+		appendVersion := []string{"append", "--topic", trimmedTopic, "--key", trimmedKey, "--expected-version"}
+		cluster.startCommand(append(appendVersion, "0", "repeated")...).waitForExit(1, "version")
+		cluster.runCommand(append(appendVersion, "1", "second")...)
+		requireNoError(t, checkContains(cluster.runCommand("config", "get", "trim-grace-period"), "36500d"))
+	}
 	cluster.waitForStatus(hasArchived(receipt.Offset + 1))
 	cluster.requireIntactDisks()
 }
 
-// requireDuplicatesBefore repeats every append before endOffset.
-func requireDuplicatesBefore(t *testing.T, native *client.Client, endOffset client.Offset) {
+// requireDuplicatesBetween repeats every append from startOffset and before endOffset.
+func requireDuplicatesBetween(t *testing.T, native *client.Client, startOffset, endOffset client.Offset) {
 	eventsByID, firstOffsets := map[string][]client.Event{}, map[string]client.Offset{}
-	for record, err := range native.Tail(newWaitContext(t), 0) {
+	for record, err := range native.Tail(newWaitContext(t), startOffset) {
 		if requireNoError(t, err); record.Offset == endOffset {
 			break
 		}

@@ -37,6 +37,7 @@ func TestDataOfThisVersionOpens(t *testing.T) {
 func writeFixture(t *testing.T) (directory string) {
 	fixture := newFixture(t)
 	cluster := fixture.startCluster("--compression", "s2")
+	appendAndTrim(t, cluster)
 	appendEveryKindOfData(t, cluster, "archived")
 	createRevokedToken(t, cluster, "archived-revoked")
 	requireNoError(t, cluster.Stop())
@@ -71,6 +72,26 @@ func writeFixture(t *testing.T) (directory string) {
 		requireNoError(t, os.RemoveAll(filepath.Join(fixture.config.Directory, name)))
 	}
 	return fixture.config.Directory
+}
+
+// appendAndTrim leaves a key whose version only the replicated state has, and a cursor that the trim has passed.
+func appendAndTrim(t *testing.T, cluster kafkaCluster) {
+	cluster.runCommand("topics", "create", trimmedTopic, "--versioned")
+	cluster.runCommand("append", "--topic", trimmedTopic, "--key", trimmedKey, "--expected-version", "0", "trimmed")
+	cluster.runCommand("cursors", "set", "passed", "0")
+	cluster.runCommand("append", "first")
+	cluster.runCommand("config", "set", "trim-grace-period", "36500d")
+	cluster.runCommand("trim", "--before", "1", "--pass-cursor", "passed")
+}
+
+// appendConditionalData creates a versioned topic with events, and a writer.
+func appendConditionalData(t *testing.T, cluster kafkaCluster, name string) {
+	topic := name + "-payments"
+	cluster.runCommand("topics", "create", topic, "--versioned")
+	_, err := cluster.native.Append(newWaitContext(t), name+":versions",
+		client.Event{Topic: topic, Key: []byte("P-17"), Version: 1}, client.Event{Topic: topic, Key: []byte("P-17"), Version: 2})
+	requireNoError(t, err)
+	cluster.runCommand("writers", "start", name)
 }
 
 func createReadToken(t *testing.T, cluster kafkaCluster, name string) {
@@ -109,6 +130,7 @@ func appendEveryKindOfData(t *testing.T, cluster kafkaCluster, name string) {
 	kafka.Close()
 
 	appendTopicData(t, cluster, name)
+	appendConditionalData(t, cluster, name)
 }
 
 // appendTopicData creates a topic with native and Kafka events, a group that has read them, and a token that is limited to it.
