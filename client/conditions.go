@@ -51,7 +51,8 @@ func (c *Client) ReadLast(ctx context.Context, topic string, key []byte) (Record
 }
 
 // StartWriter starts a new epoch of name, for [Conditions]. Once it has returned, no append with an earlier epoch is stored
-// any more, and leader reads include all that were. Epochs rise, but are not consecutive. It can be repeated after any error.
+// any more, and leader reads include all that were. Epochs rise, but are not consecutive. It can be repeated after any error:
+// a call takes effect at most once, and never after a later one.
 func (c *Client) StartWriter(ctx context.Context, name string) (Fence, error) {
 	var started Writer
 	err := c.queryWriter(ctx, clientproto.Request{Kind: clientproto.KindStartWriter}, name, &started)
@@ -68,7 +69,10 @@ func (c *Client) queryWriter(ctx context.Context, request clientproto.Request, n
 		return err
 	}
 	request.Cursor = &service.CursorWrite{Name: name}
-	return c.queryDocument(ctx, request, document)
+	ctx, cancel := c.applyTimeout(ctx, 0)
+	defer cancel()
+	attempt := newTicketedRequest(request, document)
+	return c.runLeaderQuery(ctx, func(current *session) error { return attempt(ctx, current) })
 }
 
 // ListWriters returns the writers that the client's token may use, sorted by name.

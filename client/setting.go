@@ -25,13 +25,13 @@ func (c *Client) ListSettings(ctx context.Context) (settings []Setting, err erro
 }
 
 // SetSetting needs the admin scope, and returns the value in its canonical form. For an unknown name the error is [ErrNotFound].
-// It finds a voter through any server, and does not retry. After [ErrOutcomeUnknown], repeat it.
+// It finds a voter through any server, and does not retry. After [ErrOutcomeUnknown], repeat it: the earlier call never overwrites a later one.
 func (c *Client) SetSetting(ctx context.Context, name, value string) (stored Setting, err error) {
 	err = c.requestFromVoter(ctx, clientproto.Request{Kind: clientproto.KindSetSetting, Setting: &Setting{Name: name, Value: value}}, &stored)
 	return stored, err
 }
 
-// requestFromVoter finds a voter through any server, and does not retry.
+// requestFromVoter sends a write to a voter, which it finds through any server. It does not retry.
 func (c *Client) requestFromVoter(ctx context.Context, request clientproto.Request, document any) error {
 	members, err := c.ListMembers(ctx, "")
 	if err != nil {
@@ -45,7 +45,5 @@ func (c *Client) requestFromVoter(ctx context.Context, request clientproto.Reque
 	for _, member := range members {
 		voters = append(voters, server{address: member.Address})
 	}
-	return c.inspectFirst(ctx, voters, func(ctx context.Context, current *session) error {
-		return current.requestDocument(ctx, request, document)
-	})
+	return c.inspectFirst(ctx, voters, newTicketedRequest(request, document))
 }

@@ -57,9 +57,8 @@ func (h *handler) serveCursorWrite(response http.ResponseWriter, request *http.R
 	}
 	ctx, cancel := newBackendContext(request)
 	defer cancel()
-	// This follows the start of the timeout, so that one of the two covers any pause.
 	if write.ExpectedVersion == nil {
-		if err := checkCursorWriteDelay(request.Context()); err != nil {
+		if err := checkWriteDelay(ctx); err != nil {
 			return err
 		}
 	}

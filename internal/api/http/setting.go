@@ -36,7 +36,7 @@ func (h *handler) serveSettingWrite(response http.ResponseWriter, request *http.
 	if err := json.Unmarshal(text, &body, json.RejectUnknownMembers(true)); err != nil || body.Value == nil {
 		return problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid; send {"value": "TEXT"} in at most %d bytes`, text, maxSettingBodyBytes)
 	}
-	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
-		return h.backend.SetSetting(ctx, strings.TrimPrefix(request.URL.Path, settingPathPrefix), *body.Value)
+	return h.serveUnconditionalWrite(response, request, func(ctx context.Context) (any, error) {
+		return h.backend.SetSetting(ctx, strings.TrimPrefix(request.URL.Path, settingPathPrefix), *body.Value, noClientTicket)
 	})
 }

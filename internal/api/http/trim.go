@@ -25,7 +25,7 @@ func (h *handler) serveTrim(response http.ResponseWriter, request *http.Request,
 		return problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid; send {"before_offset": N} or {"before_time": "RFC 3339"}, `+
 			`and optionally "dry_run" and "pass_cursors", in at most %d bytes`, text, maxTrimBodyBytes)
 	}
-	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
+	return h.serveUnconditionalWrite(response, request, func(ctx context.Context) (any, error) {
 		return h.backend.TrimLog(ctx, body)
 	})
 }

@@ -19,15 +19,18 @@ func (h *handler) serveWriters(response http.ResponseWriter, request *http.Reque
 }
 
 func (h *handler) serveWriterStart(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	return h.writeQueryResult(response, request, func(ctx context.Context) (any, error) {
-		return h.backend.StartWriter(ctx, strings.TrimPrefix(request.URL.Path, writerPathPrefix))
+	return h.serveUnconditionalWrite(response, request, func(ctx context.Context) (any, error) {
+		return h.backend.StartWriter(ctx, strings.TrimPrefix(request.URL.Path, writerPathPrefix), noClientTicket)
 	})
 }
 
 func (h *handler) serveWriterDeletion(response http.ResponseWriter, request *http.Request, _ url.Values) error {
 	ctx, cancel := newBackendContext(request)
 	defer cancel()
-	err := h.backend.DeleteWriter(ctx, strings.TrimPrefix(request.URL.Path, writerPathPrefix))
+	if err := checkWriteDelay(ctx); err != nil {
+		return err
+	}
+	err := h.backend.DeleteWriter(ctx, strings.TrimPrefix(request.URL.Path, writerPathPrefix), noClientTicket)
 	if err == nil {
 		response.WriteHeader(http.StatusNoContent)
 	}

@@ -17,7 +17,7 @@ var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
 	clientproto.KindAppend:         auth.ScopeAppend,
 	clientproto.KindRead:           auth.ScopeRead,
 	clientproto.KindTail:           auth.ScopeRead,
-	clientproto.KindTicket:         auth.ScopeRead,
+	clientproto.KindTicket:         auth.ScopeAny,
 	clientproto.KindGetCursor:      auth.ScopeRead,
 	clientproto.KindListCursors:    auth.ScopeRead,
 	clientproto.KindWriteCursor:    auth.ScopeRead,
@@ -44,7 +44,11 @@ var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
 // authorizeRequest closes a connection whose token has ended, before any reply. The client may have
 // a newer token for its next connection, and would take problem.Unauthenticated as final.
 func (c *connection) authorizeRequest(request *clientproto.Request) error {
-	err := c.conn.Grant().Authorize(scopesByKind[request.Kind])
+	scope := scopesByKind[request.Kind]
+	if request.Reservation > 0 {
+		scope = scopesByKind[clientproto.KindWriteCursor]
+	}
+	err := c.conn.Grant().Authorize(scope)
 	if errors.Is(err, problem.Unauthenticated) {
 		c.conn.Abort()
 	} else if grant := c.conn.Grant(); request.Kind == clientproto.KindCheckKafkaConsumer && grant != nil && grant != auth.MemberGrant {

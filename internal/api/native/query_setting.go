@@ -11,7 +11,7 @@ func (r *queryRunner) serveSettingRequest(request *clientproto.Request) (err err
 	defer cancel()
 	var document any
 	if request.Kind == clientproto.KindSetSetting {
-		document, err = r.server.backend.SetSetting(ctx, request.Setting.Name, request.Setting.Value)
+		document, err = r.server.backend.SetSetting(ctx, request.Setting.Name, request.Setting.Value, request.GetTicket())
 	} else {
 		document, err = r.server.backend.ListSettings(ctx)
 	}

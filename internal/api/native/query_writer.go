@@ -12,9 +12,9 @@ func (r *queryRunner) serveWriterRequest(request *clientproto.Request) (err erro
 	var document any
 	switch writers := r.server.backend.ConditionStore; request.Kind {
 	case clientproto.KindStartWriter:
-		document, err = writers.StartWriter(ctx, request.Cursor.Name)
+		document, err = writers.StartWriter(ctx, request.Cursor.Name, request.GetTicket())
 	case clientproto.KindDeleteWriter:
-		err = writers.DeleteWriter(ctx, request.Cursor.Name)
+		err = writers.DeleteWriter(ctx, request.Cursor.Name, request.GetTicket())
 	case clientproto.KindListWriters:
 		document, err = writers.ListWriters(ctx)
 	}

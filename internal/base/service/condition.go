@@ -14,14 +14,14 @@ type KeyVersion struct {
 }
 
 // ConditionStore holds what the conditions of appends refer to. Its operations are linearizable,
-// and limited by the auth.Grant of their context.
+// and limited by the auth.Grant of their context. A write's ticket is like CursorWrite.Ticket.
 type ConditionStore interface {
 	// GetKeyVersion also knows keys whose events are trimmed. It returns problem.NotFound unless the topic is versioned.
 	GetKeyVersion(ctx context.Context, topic string, key []byte) (KeyVersion, error)
 	// StartWriter returns a new epoch of name. No append with an earlier one is stored afterwards.
-	StartWriter(ctx context.Context, name string) (Writer, error)
+	StartWriter(ctx context.Context, name string, ticket event.IdempotencyToken) (Writer, error)
 	// DeleteWriter ends the latest epoch of name. Deleting an absent writer succeeds.
-	DeleteWriter(ctx context.Context, name string) error
+	DeleteWriter(ctx context.Context, name string, ticket event.IdempotencyToken) error
 	// ListWriters returns the writers, sorted by name.
 	ListWriters(ctx context.Context) ([]Writer, error)
 }

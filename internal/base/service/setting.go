@@ -1,6 +1,10 @@
 package service
 
-import "context"
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+)
 
 // Setting is a value that all voters share.
 type Setting = struct {
@@ -16,5 +20,6 @@ type SettingStore interface {
 	// ListSettings returns every setting, sorted by name.
 	ListSettings(ctx context.Context) ([]Setting, error)
 	// SetSetting returns the setting with value in its canonical form. Members other than voters return problem.InvalidRequest.
-	SetSetting(ctx context.Context, name, value string) (Setting, error)
+	// ticket is like CursorWrite.Ticket.
+	SetSetting(ctx context.Context, name, value string, ticket event.IdempotencyToken) (Setting, error)
 }

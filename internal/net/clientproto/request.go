@@ -38,6 +38,8 @@ import (
 //	KindCreateTopic, KindGetTopic  name bytes | partition count uvarint | from wire version 4: [true bool, for a versioned topic]
 //	KindStartWriter, KindDeleteWriter  name bytes
 //	other kinds have an empty body
+//
+// From wire version 5, KindSetSetting, KindTrim, KindStartWriter and KindDeleteWriter may end with an event.IdempotencyToken.
 type Request struct {
 	Kind transport.Kind
 	ID   CorrelationID
@@ -76,6 +78,8 @@ type Request struct {
 	Trim *service.TrimRequest
 	// ClusterCommand is set for KindClusterCommand.
 	ClusterCommand *service.ClusterCommand
+	// Ticket may be set for KindSetSetting, KindTrim, KindStartWriter and KindDeleteWriter.
+	Ticket *event.IdempotencyToken
 }
 
 // Encode appends the frame payload to buffer.
@@ -130,6 +134,9 @@ func (r *Request) Encode(buffer []byte) []byte {
 		encodeJSON(&encoder, r.Trim)
 	case KindAttest:
 		encoder.PutString(string(r.Attestation))
+	}
+	if r.Ticket != nil {
+		r.Ticket.Encode(&encoder)
 	}
 	return encoder.Buffer
 }
@@ -193,6 +200,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	default:
 		decoder.Failf("frame kind %d is not a request", frame.Kind)
 	}
+	request.Ticket = decodeOptionalTicket(decoder, frame.Kind)
 	// A truncated body also fails validation, but the truncation is the cause.
 	if (err == nil || decoder.Err() != nil) && decoder.Finish() != nil {
 		err = problem.Convert(decoder.Err(), problem.InvalidRequest)

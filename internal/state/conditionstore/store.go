@@ -49,18 +49,18 @@ func (s Store) GetKeyVersion(ctx context.Context, topic string, key []byte) (ser
 }
 
 // StartWriter implements service.ConditionStore. The epoch follows from the version of the writer's key, so it is never used again, even after a deletion.
-func (s Store) StartWriter(ctx context.Context, name string) (service.Writer, error) {
-	return s.writeWriter(ctx, name, false)
+func (s Store) StartWriter(ctx context.Context, name string, ticket event.IdempotencyToken) (service.Writer, error) {
+	return s.writeWriter(ctx, name, false, ticket)
 }
 
 // DeleteWriter implements service.ConditionStore.
-func (s Store) DeleteWriter(ctx context.Context, name string) error {
-	_, err := s.writeWriter(ctx, name, true)
+func (s Store) DeleteWriter(ctx context.Context, name string, ticket event.IdempotencyToken) error {
+	_, err := s.writeWriter(ctx, name, true, ticket)
 	return err
 }
 
 // writeWriter checks the owner after the ticket was issued, so the write is refused as stale if the owner changes afterwards.
-func (s Store) writeWriter(ctx context.Context, name string, isDeletion bool) (written service.Writer, _ error) {
+func (s Store) writeWriter(ctx context.Context, name string, isDeletion bool, clientTicket event.IdempotencyToken) (written service.Writer, _ error) {
 	if err := cmp.Or(event.ValidateWriterName(name), auth.GetGrant(ctx).AuthorizeCursorName(name)); err != nil {
 		return written, err
 	}
@@ -68,7 +68,7 @@ func (s Store) writeWriter(ctx context.Context, name string, isDeletion bool) (w
 		return written, cmp.Or(err, problem.Errorf(problem.InvalidRequest, "writers need feature level 4; upgrade the members that `quorlog status` names"))
 	}
 	written.Name = name
-	err := s.State.RunWithTicket(ctx, func(ctx context.Context, ticket event.IdempotencyToken) (err error) {
+	err := s.State.RunWithClientTicket(ctx, clientTicket, func(ctx context.Context, ticket event.IdempotencyToken) (err error) {
 		if written.Owner, err = s.authorizeOwner(ctx, name); err != nil {
 			return err
 		}

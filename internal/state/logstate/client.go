@@ -35,15 +35,39 @@ func (c *Client) PutState(ctx context.Context, key string, value []byte) error {
 
 // WriteState is PutState with a condition. It returns the key's new version, or
 // problem.VersionConflict if the condition did not hold.
-func (c *Client) WriteState(ctx context.Context, write service.StateWrite) (version event.Index, err error) {
+func (c *Client) WriteState(ctx context.Context, write service.StateWrite) (event.Index, error) {
+	return c.WriteWithTicket(ctx, write, event.IdempotencyToken{})
+}
+
+// WriteWithTicket is WriteState with the ticket rule of RunWithClientTicket.
+func (c *Client) WriteWithTicket(ctx context.Context, write service.StateWrite, clientTicket event.IdempotencyToken) (version event.Index, err error) {
 	if err := validateWrite(write); err != nil {
 		return 0, err
 	}
-	err = c.RunWithTicket(ctx, func(ctx context.Context, ticket event.IdempotencyToken) (err error) {
+	err = c.RunWithClientTicket(ctx, clientTicket, func(ctx context.Context, ticket event.IdempotencyToken) (err error) {
 		version, err = c.WriteRecord(ctx, event.ControlRecord{Ticket: ticket, StateWrite: write})
 		return err
 	})
 	return version, err
+}
+
+// RunWithClientTicket is RunWithTicket if ticket is zero. Otherwise it calls attempt once, and leaves problem.StaleTicket to the
+// ticket's holder, who alone knows whether the write has been abandoned.
+//
+// It refuses a ticket whose BaseIndex has not committed, which would outlast a change of the key's owner after attempt has checked that.
+// An admin needs no such check.
+func (c *Client) RunWithClientTicket(ctx context.Context, ticket event.IdempotencyToken, attempt func(context.Context, event.IdempotencyToken) error) error {
+	if ticket == (event.IdempotencyToken{}) {
+		return c.RunWithTicket(ctx, attempt)
+	}
+	if !auth.GetGrant(ctx).IsAdmin() {
+		if commit, err := c.uplink.ConfirmCommit(ctx); err != nil {
+			return err
+		} else if ticket.BaseIndex > commit.Index {
+			return problem.Errorf(problem.InvalidRequest, "the ticket has base index %d, and the log ends at batch %d; use a ticket that this cluster issued", ticket.BaseIndex, commit.Index)
+		}
+	}
+	return attempt(ctx, ticket)
 }
 
 // RunWithTicket calls attempt with a new ticket until its result is not problem.StaleTicket.

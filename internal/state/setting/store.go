@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -14,7 +15,7 @@ import (
 // State is the part of logstate.Client that a Store uses.
 type State interface {
 	ListState(ctx context.Context, prefix string) ([]service.StateEntry, error)
-	PutState(ctx context.Context, key string, value []byte) error
+	WriteWithTicket(ctx context.Context, write service.StateWrite, clientTicket event.IdempotencyToken) (event.Index, error)
 }
 
 // Store implements service.SettingStore.
@@ -39,7 +40,7 @@ func (s Store) ListSettings(ctx context.Context) ([]service.Setting, error) {
 }
 
 // SetSetting implements service.SettingStore.
-func (s Store) SetSetting(ctx context.Context, name, value string) (service.Setting, error) {
+func (s Store) SetSetting(ctx context.Context, name, value string, ticket event.IdempotencyToken) (service.Setting, error) {
 	defined, err := findDefinition(name)
 	if err != nil {
 		return service.Setting{}, err
@@ -57,7 +58,8 @@ func (s Store) SetSetting(ctx context.Context, name, value string) (service.Sett
 	if value != defined.defaultValue {
 		stored = append([]byte{}, value...)
 	}
-	return defined.describe(value), s.State.PutState(ctx, logstate.SettingPrefix+name, stored)
+	_, err = s.State.WriteWithTicket(ctx, service.StateWrite{Key: logstate.SettingPrefix + name, Value: stored}, ticket)
+	return defined.describe(value), err
 }
 
 // ListLocal returns the settings in a voter's own copy of the state, which may be stale.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -21,11 +22,11 @@ func (s fakeState) ListState(context.Context, string) (entries []service.StateEn
 	return entries, nil
 }
 
-func (s fakeState) PutState(_ context.Context, key string, value []byte) error {
-	if s[key] = value; value == nil {
-		delete(s, key)
+func (s fakeState) WriteWithTicket(_ context.Context, write service.StateWrite, _ event.IdempotencyToken) (event.Index, error) {
+	if s[write.Key] = write.Value; write.Value == nil {
+		delete(s, write.Key)
 	}
-	return nil
+	return 0, nil
 }
 
 func newStore(state fakeState, role service.Role, level wire.FeatureLevel) Store {
@@ -36,7 +37,7 @@ func TestSettingIsStoredInCanonicalForm(t *testing.T) {
 	state := fakeState{}
 	store := newStore(state, service.RoleVoter, wire.FeatureLevel4)
 	for _, test := range []struct{ value, expected string }{{" b , a ", "b,a"}, {"", ""}} {
-		stored, err := store.SetSetting(t.Context(), LeaderZones, test.value)
+		stored, err := store.SetSetting(t.Context(), LeaderZones, test.value, event.IdempotencyToken{})
 		listed, _ := store.ListSettings(t.Context())
 		if err != nil || stored.Value != test.expected || !slices.Contains(listed, stored) {
 			t.Errorf("setting %q returned %+v and %v, and the list is %+v", test.value, stored, err, listed)
@@ -62,7 +63,7 @@ func TestRefusedSettingIsNotStored(t *testing.T) {
 		{service.RoleVoter, wire.FeatureLevel3, LeaderZones, "a", "feature level 4", problem.InvalidRequest},
 	} {
 		state := fakeState{}
-		_, err := newStore(state, test.role, test.level).SetSetting(t.Context(), test.name, test.value)
+		_, err := newStore(state, test.role, test.level).SetSetting(t.Context(), test.name, test.value, event.IdempotencyToken{})
 		if !errors.Is(err, test.code) || !strings.Contains(err.Error(), test.detail) || len(state) != 0 {
 			t.Errorf("%+v returned %v and stored %q", test, err, state)
 		}
