@@ -15,37 +15,46 @@ import (
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
-// The previous release, v0.3.0, is the only one whose members and clients can connect to this one.
-const (
-	releasedCommit = "781a78538eaa4a2f9fe9fa89616c1c7c76771a84"
-	releasedLevel  = wire.FeatureLevel3
+// release is a released version whose members and clients can connect to this one.
+type release struct {
+	commit string
+	level  wire.FeatureLevel
+	// binary is set by buildReleasedBinary.
+	binary string
+}
+
+var (
+	release030 = release{commit: "781a78538eaa4a2f9fe9fa89616c1c7c76771a84", level: wire.FeatureLevel3}
+	release040 = release{commit: "268649449d23d5facedbbcd11aada5d924beb2f8", level: wire.FeatureLevel4}
 )
 
-// buildReleasedBinary returns the path of a binary that is built from releasedCommit.
-func buildReleasedBinary(t *testing.T) string {
-	if output, err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", releasedCommit+"^{commit}").CombinedOutput(); err != nil {
-		t.Fatalf("this test builds commit %s, which the checkout lacks; use a full clone, or run `git fetch --unshallow`: %v\n%s", releasedCommit, err, output)
+// buildReleasedBinary returns released with a binary that is built from its commit.
+func buildReleasedBinary(t *testing.T, released release) release {
+	if output, err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", released.commit+"^{commit}").CombinedOutput(); err != nil {
+		t.Fatalf("this test builds commit %s, which the checkout lacks; use a full clone, or run `git fetch --unshallow`: %v\n%s", released.commit, err, output)
 	}
 	directory := t.TempDir()
-	runOutsideCheckout(t, directory, `git -C "$SOURCE" archive -o "$CHECKOUT/source.tar" `+releasedCommit+`
+	runOutsideCheckout(t, directory, `git -C "$SOURCE" archive -o "$CHECKOUT/source.tar" `+released.commit+`
 cd "$CHECKOUT"; tar -xf source.tar; go build -buildvcs=false -o "$GOBIN" ./cmd/quorlog`)
-	return filepath.Join(directory, "quorlog")
+	released.binary = filepath.Join(directory, "quorlog")
+	return released
 }
 
 // mixedCluster is a cluster in which each member runs the released or the current binary.
 type mixedCluster struct {
 	testCluster
 	releasedBinary, currentBinary string
+	releasedLevel                 wire.FeatureLevel
 }
 
 // startMixedCluster runs the released binary on the members that isReleased selects.
-func startMixedCluster(t *testing.T, config localcluster.Config, releasedBinary string, isReleased func(localcluster.Member) bool) mixedCluster {
+func startMixedCluster(t *testing.T, config localcluster.Config, released release, isReleased func(localcluster.Member) bool) mixedCluster {
 	config.HasReleasedMembers = true
 	linkDirectory, wrapCommand := t.TempDir(), config.WrapCommand
 	config.WrapCommand = func(member localcluster.Member) []string {
 		binary := config.Executable
 		if isReleased(member) {
-			binary = releasedBinary
+			binary = released.binary
 		}
 		member.Command[0] = filepath.Join(linkDirectory, member.Name, "quorlog")
 		linkBinary(t, binary, member)
@@ -54,7 +63,7 @@ func startMixedCluster(t *testing.T, config localcluster.Config, releasedBinary 
 		}
 		return member.Command
 	}
-	return mixedCluster{startPlannedCluster(t, config), releasedBinary, config.Executable}
+	return mixedCluster{startPlannedCluster(t, config), released.binary, config.Executable, released.level}
 }
 
 // linkBinary selects the binary of the member's next start.
@@ -88,8 +97,8 @@ func (c mixedCluster) listNames(role service.Role) []string {
 func (c mixedCluster) requireReleasedFeatureLevel() {
 	c.t.Helper()
 	for _, member := range c.ListMembers() {
-		if status := waitForValue(c.t, member.FetchStatus); status.FeatureLevel > releasedLevel {
-			c.t.Fatalf("%s has feature level %d while a member runs the released binary, expected %d", member.Name, status.FeatureLevel, releasedLevel)
+		if status := waitForValue(c.t, member.FetchStatus); status.FeatureLevel > c.releasedLevel {
+			c.t.Fatalf("%s has feature level %d while a member runs the released binary, expected %d", member.Name, status.FeatureLevel, c.releasedLevel)
 		}
 	}
 }

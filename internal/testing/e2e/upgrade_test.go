@@ -21,19 +21,19 @@ import (
 // featureLevelObservation exceeds the delay after which a leader raises the feature level.
 const featureLevelObservation = 7 * time.Second
 
-// The cases run one after another, because each applies a fixed load in real time.
+// v0.3.0 upgrades directly, past feature level 4. The cases run one after another, because each applies a fixed load in real time.
 func TestUpgradeFromTheReleasedVersion(t *testing.T) {
-	releasedBinary := buildReleasedBinary(t)
+	released := buildReleasedBinary(t, release030)
 	isAnyMember := func(localcluster.Member) bool { return true }
 	t.Run("documented order", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 5, FollowerCount: 2, GatewayCount: 2})
-		c := startMixedCluster(t, config, releasedBinary, isAnyMember)
+		c := startMixedCluster(t, config, released, isAnyMember)
 		leader, replicas := c.findLeader()
 		c.upgradeUnderLoad(slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), replicas, []string{leader}))
 	})
 	t.Run("voters first", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 2, GatewayCount: 2})
-		c := startMixedCluster(t, config, releasedBinary, isAnyMember)
+		c := startMixedCluster(t, config, released, isAnyMember)
 		leader, replicas := c.findLeader()
 		c.upgradeUnderLoad(slices.Concat([]string{leader}, replicas, c.listNames(service.RoleFollower), c.listNames(service.RoleGateway)))
 	})
@@ -41,21 +41,21 @@ func TestUpgradeFromTheReleasedVersion(t *testing.T) {
 		config := planArchiveCluster(t, newArchiveDirectory(t))
 		config.IsSecure, config.FollowerCount, config.GatewayCount = true, 2, 2
 		config.BasePort = reserveBasePort(t, config.CountMembers())
-		c := startMixedCluster(t, config, releasedBinary, isAnyMember)
+		c := startMixedCluster(t, config, released, isAnyMember)
 		c.upgradeUnderLoad(slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), c.listNames(service.RoleVoter)))
 		c.requireRestoreKeepsFeatureLevel(config)
 	})
 	t.Run("voters lose their disks during the upgrade, and move after it", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 5, FollowerCount: 1, GatewayCount: 2})
-		startMixedCluster(t, config, releasedBinary, isAnyMember).upgradeWithLostDisks()
+		startMixedCluster(t, config, released, isAnyMember).upgradeWithLostDisks()
 	})
 	t.Run("released members cannot join a new cluster", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 1, GatewayCount: 2})
-		startMixedCluster(t, config, releasedBinary, func(localcluster.Member) bool { return false }).requireReleasedMembersAreRefused()
+		startMixedCluster(t, config, released, func(localcluster.Member) bool { return false }).requireReleasedMembersAreRefused()
 	})
 	t.Run("a cluster that forms with a released voter starts at its level", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, GatewayCount: 1})
-		c := startMixedCluster(t, config, releasedBinary, func(member localcluster.Member) bool { return member.Name == "voter-3" })
+		c := startMixedCluster(t, config, released, func(member localcluster.Member) bool { return member.Name == "voter-3" })
 		c.appendFiller(1)
 		c.requireEqualLogs()
 		c.requireReleasedFeatureLevel()

@@ -15,7 +15,7 @@ import (
 
 func TestReleasedClientsReadEveryEventAndCheckTheHistory(t *testing.T) {
 	config := planCluster(t, localcluster.Config{VoterCount: 3, GatewayCount: 1, IsSecure: true})
-	c := startMixedCluster(t, config, buildReleasedBinary(t), func(localcluster.Member) bool { return false })
+	c := startMixedCluster(t, config, buildReleasedBinary(t, release030), func(localcluster.Member) bool { return false })
 	c.requireReleasedReadersGetTopics()
 	c.requireReleasedClientsFollowVersionedTopics()
 	c.requireReleasedTailDetectsARollback()
