@@ -32,6 +32,7 @@ func newStatusCommand() *cobra.Command {
 		if report.HasQuorum {
 			report.Warnings = append(report.Warnings, fetchGatewayWarnings(command.Context(), cluster, report.members)...)
 		}
+		report.Warnings = append(report.Warnings, listReleaseWarnings(report.Voters)...)
 		if *isJSON {
 			err = printJSON(command.OutOrStdout(), report)
 		} else {

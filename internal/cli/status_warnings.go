@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 func (v *voterReport) listWarnings() (warnings []string) {
@@ -20,6 +21,23 @@ func (v *voterReport) listWarnings() (warnings []string) {
 		warnings = append(warnings, v.Name+": "+warning)
 	}
 	return warnings
+}
+
+// listReleaseWarnings covers the start of an upgrade, when no voter can name the members of the older release.
+func listReleaseWarnings(voters []voterReport) []string {
+	var names []string
+	for _, voter := range voters {
+		if voter.Status == nil {
+			continue
+		} else if voter.MaxFeatureLevel >= wire.MaxFeatureLevel {
+			return nil
+		}
+		names = append(names, voter.Name)
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the voters %q run an older release than this command; once one is upgraded, it names the other members of that release", names)}
 }
 
 // listSharedHostWarnings ignores loopback addresses, which only a development cluster uses.

@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -23,7 +24,9 @@ func (h *Host) addVersionStatus(status service.Status) service.Status {
 		addWarning(peers.TooOld, fmt.Sprintf("are refused, because their release is too old for wire version %d; upgrade them. "+
 			"A running cluster of v0.1.0 or v0.2.0 must be upgraded to v0.3.0 first (docs/upgrades.md)", max(wire.OldestVersion, status.FeatureLevel.GetMinVersion())))
 	}
-	if status.State == service.StateLeader {
+	// A leader of an older release takes its peers for current, so the upgraded voters name them instead.
+	hasOlderLeader := status.Role == service.RoleVoter && status.Leader != nil && slices.Contains(peers.Older, *status.Leader)
+	if status.State == service.StateLeader || hasOlderLeader {
 		addWarning(peers.Older, fmt.Sprintf("run an older release, so the feature level stays at %d; upgrade them", status.FeatureLevel))
 	}
 	return status
