@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
@@ -21,21 +22,26 @@ type Admin struct {
 
 // PutRecord adds a token to the list, or revokes it. It never undoes a revocation.
 func (a Admin) PutRecord(ctx context.Context, record Record) error {
-	_, err := a.callAnyVoter(ctx, kindPut, record.encode())
+	minVersion := wire.OldestVersion
+	// A voter of v0.3.0 would store the record without the check of the feature level.
+	if !record.IsRevoked && record.needsFeatureLevel4() {
+		minVersion = wire.Version4
+	}
+	_, err := a.callAnyVoter(ctx, kindPut, record.encode(), minVersion)
 	return err
 }
 
 // ListRecords returns the records, sorted by ID.
 func (a Admin) ListRecords(ctx context.Context) ([]Record, error) {
-	return a.callAnyVoter(ctx, kindList, []byte{1})
+	return a.callAnyVoter(ctx, kindList, []byte{1}, wire.OldestVersion)
 }
 
 // callAnyVoter retries until ctx ends.
-func (a Admin) callAnyVoter(ctx context.Context, kind transport.Kind, payload []byte) ([]Record, error) {
+func (a Admin) callAnyVoter(ctx context.Context, kind transport.Kind, payload []byte, minVersion wire.Version) ([]Record, error) {
 	failure := errors.New("no voter is known")
 	for isRunning := len(a.VoterAddresses) > 0; isRunning; isRunning = notify.Sleep(ctx, retryBackoff.Max) {
 		for index, address := range a.VoterAddresses {
-			records, err := a.callVoter(ctx, address, kind, payload)
+			records, err := a.callVoter(ctx, address, kind, payload, minVersion)
 			code, isAnswer := errors.AsType[problem.Code](err)
 			if err == nil || isAnswer && code != problem.NoQuorum && code != problem.OutcomeUnknown {
 				a.VoterAddresses[0], a.VoterAddresses[index] = address, a.VoterAddresses[0]
@@ -50,14 +56,19 @@ func (a Admin) callAnyVoter(ctx context.Context, kind transport.Kind, payload []
 	return nil, failure
 }
 
-func (a Admin) callVoter(ctx context.Context, address string, kind transport.Kind, payload []byte) ([]Record, error) {
+func (a Admin) callVoter(ctx context.Context, address string, kind transport.Kind, payload []byte, minVersion wire.Version) ([]Record, error) {
 	if err := a.Dialer.GetResolver().WaitUntilResolved(ctx, address); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout+time.Second)
 	defer cancel()
-	conn, err := sendRequest(ctx, a.Dialer, address, kind, payload)
+	conn, err := openConn(ctx, a.Dialer, address)
 	if err != nil {
+		return nil, err
+	} else if conn.Version() < minVersion {
+		return nil, errNeedsFeatureLevel4
+	}
+	if err := conn.Send(kind, payload); err != nil {
 		return nil, err
 	}
 	reply, err := receiveReply(conn)

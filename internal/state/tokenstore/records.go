@@ -16,6 +16,10 @@ import (
 
 const keyPrefix = "token/"
 
+var errNeedsFeatureLevel4 = problem.Errorf(problem.InvalidRequest, "each of --max-rate, --max-bytes-rate and --require-request-id needs feature level 4; upgrade the members that `quorlog status` names")
+
+func (r Record) needsFeatureLevel4() bool { return r.RequiresRequestID || r.HasQuota() }
+
 func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	record, err := decodeRecord(encoded)
 	if err != nil {
@@ -24,8 +28,8 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	if record.IsLimited() && s.GetFeatureLevel() < wire.FeatureLevel2 {
 		return problem.Errorf(problem.InvalidRequest, "a token with limits needs feature level 2; upgrade the members that `quorlog status` names")
 	}
-	if (record.RequiresRequestID || record.HasQuota()) && s.GetFeatureLevel() < wire.FeatureLevel4 {
-		return problem.Errorf(problem.InvalidRequest, "each of --max-rate, --max-bytes-rate and --require-request-id needs feature level 4; upgrade the members that `quorlog status` names")
+	if record.needsFeatureLevel4() && s.GetFeatureLevel() < wire.FeatureLevel4 {
+		return errNeedsFeatureLevel4
 	}
 	if record.CreationIndex, err = s.findCreationIndex(ctx, record); err != nil {
 		return err
