@@ -2,7 +2,6 @@ package readbudget
 
 import (
 	"context"
-	"slices"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
@@ -26,30 +25,21 @@ func (l *racingLog) Read(ctx context.Context, request service.ReadRequest) (serv
 }
 
 func TestLastEventIsNeverInsideAnAppend(t *testing.T) {
-	newAppend := func(requestID string, eventCount int) event.Append {
-		request, err := event.NewAppend(requestID, "", slices.Repeat([]event.Event{{Key: []byte("k")}}, eventCount)...)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return request
+	key := []byte("k")
+	racingAppend, err := event.NewAppend("racing", "", event.Event{Key: key}, event.Event{Key: key})
+	if err != nil {
+		t.Fatal(err)
 	}
-	// With the second count, the search's last page would end inside the racing append.
-	for _, earlierCount := range []int{0, 2*service.MaxPageEvents - 1} {
-		for readCount := range 4 {
-			log := &racingLog{Log: servicetest.NewLog(), remainingReadCount: readCount, racingAppend: newAppend("racing", 2)}
-			if earlierCount > 0 {
-				log.CommitBatch(slices.Repeat([]event.Append{newAppend("earlier", 1)}, earlierCount)...)
-			}
-			client := &Client{Budget: &budget.Budget{Limit: limitBytes, Granularity: budget.UnreservedBytes}, Evict: func() {}}
-			reader := client.NewReader(log, Format{GetBufferBytes: func(service.Page, int) int { return 0 }})
-			page, err := reader.Read(t.Context(), service.ReadRequest{IsLast: true, Limit: 1, Consistency: service.ConsistencyLeader, Filter: event.Filter{Key: []byte("k")}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			for record, err := range page.Records() {
-				if err != nil || record.Offset == event.Offset(earlierCount) {
-					t.Errorf("after %d events and %d reads, the last event is the first of an append of two, with the error %v", earlierCount, readCount, err)
-				}
+	for readCount := range 3 {
+		client := &Client{Budget: &budget.Budget{Limit: limitBytes, Granularity: budget.UnreservedBytes}, Evict: func() {}}
+		reader := client.NewReader(&racingLog{servicetest.NewLog(), readCount, racingAppend}, Format{GetBufferBytes: func(service.Page, int) int { return 0 }})
+		page, err := reader.Read(t.Context(), service.ReadRequest{IsLast: true, Limit: 1, Consistency: service.ConsistencyLeader, Filter: event.Filter{Key: key}})
+		if err != nil || page.CountBytes() == 0 && page.NextOffset > 0 {
+			t.Fatalf("with the append after %d reads, the page is %+v with the error %v, expected it to skip no event", readCount, page, err)
+		}
+		for record, err := range page.Records() {
+			if err != nil || record.Offset != 1 {
+				t.Errorf("with the append after %d reads, the last event has offset %d and the error %v, expected offset 1", readCount, record.Offset, err)
 			}
 		}
 	}

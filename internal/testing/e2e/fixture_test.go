@@ -57,7 +57,7 @@ func (f *fixture) requireStoredData(outputDirectory string) {
 	requireGroupsToResume(t, cluster)
 	receipt, err := cluster.native.Append(t.Context(), "new", client.Event{})
 	requireNoError(t, err)
-	startOffset := client.Offset(waitForValue(t, cluster.GetMember("voter-1").FetchStatus).StartOffset)
+	startOffset := waitForValue(t, cluster.GetMember("voter-1").FetchStatus).StartOffset
 	requireDuplicatesBetween(t, connectToMember(t, cluster.GetMember("voter-1")), startOffset, receipt.Offset)
 	if startOffset > 0 {
 		appendVersion := []string{"append", "--topic", trimmedTopic, "--key", trimmedKey, "--expected-version"}

@@ -37,7 +37,7 @@ func TestDataOfThisVersionOpens(t *testing.T) {
 func writeFixture(t *testing.T) (directory string) {
 	fixture := newFixture(t)
 	cluster := fixture.startCluster("--compression", "s2")
-	appendAndTrim(t, cluster)
+	appendAndTrim(cluster)
 	appendEveryKindOfData(t, cluster, "archived")
 	createRevokedToken(t, cluster, "archived-revoked")
 	requireNoError(t, cluster.Stop())
@@ -75,7 +75,7 @@ func writeFixture(t *testing.T) (directory string) {
 }
 
 // appendAndTrim leaves a key whose version only the replicated state has, and a cursor that the trim has passed.
-func appendAndTrim(t *testing.T, cluster kafkaCluster) {
+func appendAndTrim(cluster kafkaCluster) {
 	cluster.runCommand("topics", "create", trimmedTopic, "--versioned")
 	cluster.runCommand("append", "--topic", trimmedTopic, "--key", trimmedKey, "--expected-version", "0", "trimmed")
 	cluster.runCommand("cursors", "set", "passed", "0")
