@@ -3,7 +3,6 @@ package voter
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -19,23 +18,21 @@ const archivedStateTimeout = time.Minute
 func (t *tieredLog) openState() *logstate.Replica {
 	return logstate.OpenReplica(logstate.Config{
 		FS: vfs.OS, DataDirectory: t.host.Config.DataDirectory, GetClusterID: t.host.Identity.ClusterID,
-		Log: t.consensus.log, GetLogBase: t.Base, FetchSnapshot: t.fetchSnapshot, Logger: t.host.Config.Logger,
+		Log: t.consensus.log, GetLogBase: t.Base, FetchArchivedState: t.fetchArchivedState, Logger: t.host.Config.Logger,
+		FetchSnapshot: func(ctx context.Context) (*logstate.Machine, error) { return t.host.State.FetchSnapshot(ctx) },
 	})
 }
 
-// fetchSnapshot returns the leader's state. A trimmed log cannot be replayed from its start, so without a leader that has
-// the state it returns that of the archive's checkpoint. Otherwise a cluster whose voters have all lost it would never serve again.
-func (t *tieredLog) fetchSnapshot(ctx context.Context) (*logstate.Machine, error) {
-	fetched, err := t.host.State.FetchSnapshot(ctx)
-	if err == nil && fetched.LogPosition().Index >= t.Base().Index || t.archiver == nil {
-		return fetched, err
+// fetchArchivedState implements logstate.Config.FetchArchivedState.
+func (t *tieredLog) fetchArchivedState(ctx context.Context, appliedIndex event.Index) (*logstate.Machine, error) {
+	if t.archiver == nil {
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, archivedStateTimeout)
 	defer cancel()
-	_, applied := t.consensus.state.GetFeatureLevel()
-	archived, archiveError := t.archiver.ReadStateBeyondTrim(ctx, applied.Index, t.consensus.log.LogPosition().Index)
+	archived, err := t.archiver.ReadStateBeyondTrim(ctx, appliedIndex, t.consensus.log.LogPosition().Index)
 	if archived == nil {
-		return fetched, errors.Join(err, archiveError)
+		return nil, err
 	}
 	// The manifest may be that of a copy of this cluster.
 	if committed, err := t.consensus.log.AwaitLogPosition(ctx, archived.LogPosition().Index); err != nil || committed != archived.LogPosition() {

@@ -52,6 +52,7 @@ func (r *statusReporter) getStatus() service.Status {
 	if failures := r.storage.store.Log().ListOpenFailures(); len(failures) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d segments %s and cannot be opened or repaired, first: %v; stop this voter and repair its file system, or replace its disk", len(failures), service.DamageWarningPart, failures[0]))
 	}
+	status.Warnings = append(status.Warnings, c.state.ListDamageWarnings()...)
 	if err := c.log.CheckDivergence(); err != nil {
 		status.Warnings = append(status.Warnings, problem.Convert(err, problem.Lagging).Detail)
 	}

@@ -117,8 +117,8 @@ func (s *storage) reportHealth(ctx context.Context) error {
 }
 
 // isImpaired reports whether this voter, as the leader, would delay or fail requests that an intact voter serves,
-// because its replicated state is behind, its index needs the archive, or a segment cannot be opened.
+// because its replicated state is behind or damaged, its index needs the archive, or a segment cannot be opened.
 func (s *storage) isImpaired() bool {
 	c, log := s.consensus, s.store.Log()
-	return c.state.IsBehind() || log.Base().Index >= c.pipeline.GetFirstUnindexedBatch() || c.pipeline.LacksSummaries() || len(log.ListOpenFailures()) > 0
+	return c.state.IsBehind() || c.state.IsDamaged() || log.Base().Index >= c.pipeline.GetFirstUnindexedBatch() || c.pipeline.LacksSummaries() || len(log.ListOpenFailures()) > 0
 }

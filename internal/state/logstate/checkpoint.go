@@ -40,7 +40,7 @@ func writeSnapshot(fileSystem vfs.FS, dataDirectory string, clusterID event.Clus
 
 // ListCheckpointEntries is Machine.List on the checkpoint of a stopped voter. A damaged one has no entries.
 func ListCheckpointEntries(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, prefix string) []service.StateEntry {
-	machine, err := ReadCheckpoint(fileSystem, dataDirectory, clusterID)
+	machine, err := readCheckpointFile(fileSystem, dataDirectory, clusterID)
 	if err != nil {
 		return nil
 	}
@@ -49,25 +49,33 @@ func ListCheckpointEntries(fileSystem vfs.FS, dataDirectory string, clusterID ev
 
 // ReadCheckpoint returns the state of the empty log if there is no checkpoint.
 func ReadCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID) (*Machine, error) {
+	machine, err := readCheckpointFile(fileSystem, dataDirectory, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	for _, run := range machine.versions.ListRuns() {
+		if err := (keyversion.Directory{FS: fileSystem, Path: dataDirectory}).CheckRun(run); err != nil {
+			return nil, err
+		}
+	}
+	return machine, nil
+}
+
+// readCheckpointFile is ReadCheckpoint without the check of the runs' files.
+func readCheckpointFile(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID) (*Machine, error) {
 	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, CheckpointFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return NewMachine(event.LogPosition{}), nil
 	} else if err != nil {
 		return nil, err
 	}
-	directory := keyversion.Directory{FS: fileSystem, Path: dataDirectory}
-	machine, storedID, err := DecodeCheckpoint(payload, directory)
+	machine, storedID, err := DecodeCheckpoint(payload, keyversion.Directory{FS: fileSystem, Path: dataDirectory})
 	if err != nil {
 		return nil, err
 	}
 	// The checkpoint of a restored directory precedes its cluster.
 	if storedID != clusterID && !storedID.IsZero() {
 		return nil, fmt.Errorf("the checkpoint belongs to cluster %v and the voter to cluster %v", storedID, clusterID)
-	}
-	for _, run := range machine.versions.ListRuns() {
-		if err := directory.CheckRun(run); err != nil {
-			return nil, err
-		}
 	}
 	return machine, nil
 }

@@ -48,7 +48,9 @@ type Config struct {
 	GetLogBase func() event.LogPosition
 	// FetchSnapshot returns the leader's state.
 	FetchSnapshot func(context.Context) (*Machine, error)
-	Logger        *slog.Logger
+	// FetchArchivedState returns the archive's state if a trim has removed the batch after appliedIndex, and otherwise nil.
+	FetchArchivedState func(ctx context.Context, appliedIndex event.Index) (*Machine, error)
+	Logger             *slog.Logger
 }
 
 // Replica is a voter's copy of the state. It follows the committed log, so its reads need no
@@ -79,15 +81,16 @@ type Replica struct {
 	// mergedRunIDs has the results of the latest merges, and fetchedRuns the runs of a snapshot that is not installed. Their files stay.
 	mergedRunIDs [keyversion.SizeClassCount]uint64
 	fetchedRuns  []keyversion.Run
+	damage       storedDamage
+	// confirmedCheckpoint is the end of the last checkpoint that this process wrote after it had compared the machine with the log.
+	confirmedCheckpoint event.LogPosition
 }
 
-// OpenReplica loads the checkpoint. It is derived data, so an unusable one is only logged.
+// OpenReplica loads the checkpoint. If that is unusable, Run repairs or replaces it.
 func OpenReplica(config Config) *Replica {
 	r := &Replica{config: config, cancelRead: func() {}, lookups: make(chan *VersionLookup, maxQueuedLookups)}
-	var err error
-	if r.machine, err = ReadCheckpoint(config.FS, config.DataDirectory, config.GetClusterID()); err != nil {
-		r.discardStateLocked(err)
-	}
+	r.damage.runs = map[uint64]*keyversion.ReadError{}
+	r.loadCheckpoint()
 	r.publishTrimLocked()
 	return r
 }
@@ -161,7 +164,9 @@ func (r *Replica) Run(ctx context.Context) error {
 		group.Go(func() { r.runMerges(ctx, class) })
 	}
 	group.Go(func() { r.runScrub(ctx) })
+	var schedule repairSchedule
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, maintenanceInterval) {
+		r.repairIfDue(ctx, &schedule)
 		r.fetchSnapshotIfBehind(ctx)
 		r.flushVersions(ctx)
 		r.writeCheckpointIfDue(r.getCheckpointInterval())
@@ -220,6 +225,7 @@ func (r *Replica) applyBatches(machine *Machine, batches []event.Batch) (isIntac
 
 func (r *Replica) discardStateLocked(cause error) {
 	r.config.Logger.Warn("rebuilding the replicated state", "error", cause)
+	r.damage.rebuildCause, r.damage.isCheckpointSuspect = cause, false
 	r.replaceMachineLocked(NewMachine(event.LogPosition{}))
 }
 
@@ -240,31 +246,6 @@ func (r *Replica) IsBehind() bool {
 	return logLogPosition.Index > appliedIndex+maxReplayBatches || appliedIndex < logBase.Index
 }
 
-// fetchSnapshotIfBehind spares a voter without a recent checkpoint from reading the whole log.
-func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
-	if !r.IsBehind() {
-		return
-	}
-	fetched, err := r.config.FetchSnapshot(ctx)
-	if err == nil {
-		r.mutex.Lock()
-		r.fetchedRuns = fetched.versions.ListRuns()
-		r.mutex.Unlock()
-		err = fetched.versions.CopyRuns(ctx, r.GetVersionDirectory())
-	}
-	if err != nil {
-		r.config.Logger.Debug("cannot fetch the leader's replicated state; replaying the log meanwhile", "error", err)
-		return
-	}
-	defer r.changed.Notify()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.fetchedRuns = nil; fetched.LogPosition().Index > r.machine.LogPosition().Index {
-		r.replaceMachineLocked(fetched)
-		r.publishConditionViewLocked()
-	}
-}
-
 func (r *Replica) getCheckpointInterval() (replayBytes int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -279,8 +260,14 @@ func (r *Replica) writeCheckpointIfDue(minReplayBytes int) {
 	if replayBytes < minReplayBytes || clusterID.IsZero() {
 		return
 	}
+	logBase := r.config.GetLogBase()
 	r.mutex.Lock()
-	snapshot, runs := r.machine.Encode(), r.machine.versions.ListRuns()
+	if r.getRebuildCauseLocked(logBase) != nil {
+		r.mutex.Unlock()
+		return
+	}
+	machine, isConfirmed := r.machine, r.GetConditionView() != nil
+	snapshot, runs, end := machine.Encode(), machine.versions.ListRuns(), machine.logPosition
 	r.mutex.Unlock()
 	if err := writeSnapshot(r.config.FS, r.config.DataDirectory, clusterID, snapshot); err != nil {
 		r.config.Logger.Warn("cannot write the checkpoint of the replicated state", "error", err)
@@ -291,7 +278,12 @@ func (r *Replica) writeCheckpointIfDue(minReplayBytes int) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.replayBytes -= replayBytes
+	if r.replayBytes -= replayBytes; isConfirmed {
+		r.confirmedCheckpoint = end
+	}
+	if machine == r.machine {
+		r.damage.rebuildCause, r.damage.isCheckpointSuspect = nil, false
+	}
 }
 
 // ReadCheckpoint returns the state from which a restart would replay the log.

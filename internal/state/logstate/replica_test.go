@@ -78,6 +78,7 @@ func startReplica(t *testing.T, log *testLog, directory string, leader *Client) 
 	replica := OpenReplica(Config{
 		FS: vfs.OS, DataDirectory: directory, GetClusterID: func() event.ClusterID { return testClusterID },
 		Log: log, GetLogBase: log.getBase, FetchSnapshot: leader.FetchSnapshot, Logger: slog.New(slog.DiscardHandler),
+		FetchArchivedState: func(context.Context, event.Index) (*Machine, error) { return nil, nil },
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup

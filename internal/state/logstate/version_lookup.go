@@ -138,7 +138,7 @@ func (r *Replica) runLookups(ctx context.Context) {
 		select {
 		case lookup := <-r.lookups:
 			if err := lookup.Execute(ctx, &prober); err != nil {
-				r.discardIfDamaged(lookup.machine, err)
+				r.recordDamage(lookup.machine, err)
 			}
 			r.queuedLookupKeys.Add(-int64(len(lookup.keys)))
 		case <-ticker.C:

@@ -2,16 +2,15 @@ package logstate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/state/keyversion"
-	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 // minFreeBytesPerMergedByte leaves room for the result's unused space, and for the log.
@@ -48,7 +47,7 @@ func (r *Replica) runMerges(ctx context.Context, class keyversion.SizeClass) {
 			r.mergedRunIDs[class] = job.GetID()
 		}
 		r.mutex.Unlock()
-		if isMerged = false; job == nil {
+		if isMerged = false; job == nil || r.IsDamaged() {
 			continue
 		}
 		if freeBytes, err := directory.FS.GetFreeBytes(directory.Path); err == nil && freeBytes > minFreeBytesPerMergedByte*job.CountBytes() {
@@ -64,7 +63,7 @@ func (r *Replica) executeJob(ctx context.Context, machine *Machine, job *keyvers
 	if err != nil {
 		if ctx.Err() == nil {
 			r.config.Logger.Warn("cannot write a file of key versions; retrying", "error", err)
-			r.discardIfDamaged(machine, err)
+			r.recordDamage(machine, err)
 		}
 		return false
 	}
@@ -88,33 +87,25 @@ func (r *Replica) runScrub(ctx context.Context) {
 			for byteOffset := int64(0); err == nil && byteOffset < run.CountBytes() && notify.Sleep(ctx, maintenanceInterval); byteOffset += keyversion.TransferBytes {
 				_, err = run.ReadChunk(ctx, byteOffset)
 			}
-			r.discardIfDamaged(machine, err)
+			r.recordDamage(machine, err)
 		}
-	}
-}
-
-// discardIfDamaged takes any result of a read of machine's runs. A run that a merge has replaced since may be missing.
-func (r *Replica) discardIfDamaged(machine *Machine, err error) {
-	failure, isReadError := errors.AsType[*keyversion.ReadError](err)
-	if !isReadError || !errors.Is(err, keyversion.ErrDamaged) {
-		return
-	}
-	defer r.changed.Notify()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if machine == r.machine && keyversion.HasID(machine.versions.ListRuns(), failure.Run.ID) {
-		// The next snapshot may have a run with this ID, and must not find this file.
-		r.discardStateLocked(errors.Join(err, vfs.RemoveIfExists(r.config.FS, r.GetVersionDirectory().GetRunPath(failure.Run.ID))))
 	}
 }
 
 // removeUnusedRuns takes the runs of the durable checkpoint.
 func (r *Replica) removeUnusedRuns(checkpointRuns []keyversion.Run) error {
-	return r.GetVersionDirectory().RemoveRuns(func(id uint64) bool {
+	isUsedLocked := func(id uint64) bool {
+		return keyversion.HasID(slices.Concat(checkpointRuns, r.machine.versions.ListRuns(), r.fetchedRuns), id) || slices.Contains(r.mergedRunIDs[:], id)
+	}
+	err := r.GetVersionDirectory().RemoveRuns(func(id uint64) bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		return keyversion.HasID(slices.Concat(checkpointRuns, r.machine.versions.ListRuns(), r.fetchedRuns), id) || slices.Contains(r.mergedRunIDs[:], id)
+		return isUsedLocked(id)
 	})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.damage.runs, func(id uint64, _ *keyversion.ReadError) bool { return err == nil && !isUsedLocked(id) })
+	return err
 }
 
 // serveRunChunk executes the rest of an operationReadRun. It also serves a run that only the last checkpoint still has.
@@ -133,7 +124,7 @@ func (r *Replica) serveRunChunk(ctx context.Context, request *wire.Decoder) ([]b
 	run.Source = r.GetVersionDirectory()
 	chunk, err := run.ReadChunk(ctx, int64(byteOffset))
 	if err != nil {
-		r.discardIfDamaged(machine, err)
+		r.recordDamage(machine, err)
 		return nil, problem.Errorf(problem.NotFound, "the leader cannot %v; request a new snapshot", err)
 	}
 	return chunk, nil
