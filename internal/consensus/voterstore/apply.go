@@ -64,11 +64,13 @@ func (s *Store) applyWrites(writes []raft.DiskWrite) error {
 		}
 		remaining = remaining[writeCount:]
 	}
-	s.retrySequence = 0
 	// A vote does not wait for another file.
 	if slices.ContainsFunc(writes, func(write raft.DiskWrite) bool { return len(write.Batches) > 0 }) {
-		s.recordLastSegment()
+		if err := s.recordLastSegment(); err != nil {
+			return err
+		}
 	}
+	s.retrySequence = 0
 	if !writes[len(writes)-1].IsVerified {
 		return nil
 	}

@@ -84,16 +84,22 @@ func (s *Store) RecordSyncedIndex() error {
 }
 
 // recordLastSegment stores the end of the log if a new segment or a state write has outdated the stored one. No other file shows that
-// the last segment exists, so a copy of the directory without it would pass for complete. The caller holds writeMutex.
-func (s *Store) recordLastSegment() {
+// the last segment exists, so a copy of the directory without it would pass for complete. Apply fails without that evidence. The caller holds writeMutex.
+func (s *Store) recordLastSegment() error {
 	trigger := syncedIndexTrigger{stateCounter: s.state.current.stateCounter, lastSegmentBase: s.log.GetLastSegmentBase().Index}
 	if s.hasLostBatches || trigger == s.state.syncedIndexTrigger {
-		return
+		return nil
 	}
-	s.state.syncedIndexTrigger = trigger
 	s.state.syncedIndexMutex.Lock()
 	defer s.state.syncedIndexMutex.Unlock()
-	_ = s.writeSyncedIndex(s.state.current.describeSyncedIndex(s.log.LogPosition().Index)) // The batches are durable. RecordSyncedIndex repeats the write, and reports its error.
+	stored := s.state.syncedIndex
+	// If the stored record shows the last segment, RecordSyncedIndex repeats a failed write, and reports its error.
+	showsLastSegment := stored.index > trigger.lastSegmentBase && stored.logCounterBase == s.state.current.logCounterBase
+	if err := s.writeSyncedIndex(s.state.current.describeSyncedIndex(s.log.LogPosition().Index)); err != nil && !showsLastSegment {
+		return err
+	}
+	s.state.syncedIndexTrigger = trigger
+	return nil
 }
 
 func (s *Store) writeSyncedIndex(record syncedIndexRecord) error {
@@ -110,8 +116,9 @@ func (s *Store) writeSyncedIndex(record syncedIndexRecord) error {
 	if err = errors.Join(vfs.WriteAndSync(file, contents, 0), file.Close()); err == nil && s.state.syncedIndex.index == 0 {
 		err = s.config.FS.SyncDirectory(s.config.DataDirectory)
 	}
-	if err == nil {
-		s.state.syncedIndex = record
+	if err != nil {
+		return vfs.WrapWriteFailure(err)
 	}
-	return err
+	s.state.syncedIndex = record
+	return nil
 }
