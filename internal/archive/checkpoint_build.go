@@ -16,6 +16,9 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
 
+// errTrimmedBatchLost means that only a state from after the voter's trim can become a checkpoint.
+var errTrimmedBatchLost = errors.New("the archive lacks a trimmed batch")
+
 // buildCheckpoint writes the checkpoint that is to replace record, if one is due. It does one of three things: it
 // removes a damaged run, merges runs, or adds archived batches. Merges come first, which bounds the number of runs.
 func (c *Checkpointer) buildCheckpoint(ctx context.Context, record checkpointRecord) (_ CheckpointReference, isDue bool, _ error) {
@@ -77,6 +80,10 @@ func (c *Checkpointer) buildCheckpoint(ctx context.Context, record checkpointRec
 			c.replacement, c.scrubTime = nil, time.Time{}
 		}
 		next.Index, err = c.extendIndex(ctx, writer, current.Index, machine, archived.Catalog)
+		if errors.Is(err, errTrimmedBatchLost) {
+			_, err = c.copyVoterState(ctx)
+			return CheckpointReference{}, false, err
+		}
 		if machine.LogPosition() == archived.GetLast().End {
 			next.logBytes = archived.TotalBytes
 		}
@@ -109,7 +116,7 @@ func (c *Checkpointer) isExtensionDue(current Checkpoint, catalog Catalog) bool 
 }
 
 // loadState returns the replicated state of current. If that is lost, or could be derived only from trimmed batches, it returns
-// a copy of this voter's state. That is ahead of the archive, so it also writes a record, which makes an upload due.
+// a copy of this voter's state.
 func (c *Checkpointer) loadState(ctx context.Context, record checkpointRecord, current Checkpoint) (machine *logstate.Machine, err error) {
 	if c.replacement != nil && c.replacement.LogPosition().Index < record.EndIndex {
 		c.replacement = nil
@@ -133,6 +140,11 @@ func (c *Checkpointer) loadState(ctx context.Context, record checkpointRecord, c
 	case record.Key == "" && c.hasFirstBatch(ctx):
 		return logstate.NewMachine(event.LogPosition{}), nil
 	}
+	return c.copyVoterState(ctx)
+}
+
+// copyVoterState sets c.replacement. That is ahead of the archive, so it also writes a record, which makes an upload due.
+func (c *Checkpointer) copyVoterState(ctx context.Context) (machine *logstate.Machine, err error) {
 	snapshot, _ := c.EncodeState()
 	if machine, err = logstate.DecodeWithRuns(snapshot, c.VersionSource); err == nil {
 		_, err = c.archiver.voter.WriteState(ctx, newUploadRequest())
@@ -160,8 +172,11 @@ func (c *Checkpointer) hasFirstBatch(ctx context.Context) bool {
 	return c.getTrim().RecordIndex == 0 || c.reader.ReadFirstLogPosition(ctx, c.archiver.getRecord().Catalog).Index == 1
 }
 
-func (c *Checkpointer) getTrim() logstate.Trim {
-	return logstate.FindTrim(c.archiver.voter.ListState(logstate.TrimKey)...)
+func (c *Checkpointer) getTrim() logstate.Trim { return findTrim(c.archiver.voter) }
+
+// findTrim returns the latest trim in the replicated state of voter.
+func findTrim(voter Voter) logstate.Trim {
+	return logstate.FindTrim(voter.ListState(logstate.TrimKey)...)
 }
 
 // extendIndex adds the next archived batches to machine, and to index, which may be behind it.
@@ -173,7 +188,9 @@ func (c *Checkpointer) extendIndex(
 	extension, position := index.StartExtension(dedup.SipHash), findEarlier(index.GetEnd(), machine.LogPosition())
 	for byteCount := 0; position.Index < catalog.GetLast().End.Index && extension.CountEntries() < maxExtensionEntries && byteCount < maxExtensionLogBytes; {
 		batches, err := c.readArchivedBatches(ctx, catalog, position)
-		if err != nil {
+		if errors.Is(err, ErrDamaged) && position.Index < c.getTrim().Last.Index {
+			return dedup.ArchivedIndex{}, errTrimmedBatchLost
+		} else if err != nil {
 			return dedup.ArchivedIndex{}, err
 		}
 		for _, batch := range batches {

@@ -12,7 +12,7 @@ import (
 
 // FindCheckpoint returns an intact checkpoint of the log of catalog that ends at or before maxEndOffset, and its state. It prefers
 // that of manifest, and then the newest of listing. The state is nil if there is none. Damage can hide that a checkpoint belongs
-// to another history, so the caller must still compare Checkpoint.End with the log. isIntact, unless nil, excludes states whose runs the caller found damaged.
+// to another history, so the caller must still compare Checkpoint.End with the log. isIntact, unless nil, excludes the states that the caller cannot use.
 func (r *Reader) FindCheckpoint(
 	ctx context.Context, catalog Catalog, listing Listing, manifest Manifest, maxEndOffset event.Offset, isIntact func(*logstate.Machine) bool,
 ) (Checkpoint, *logstate.Machine, error) {
@@ -96,41 +96,4 @@ func (r *Reader) ReadFirstLogPosition(ctx context.Context, catalog Catalog) even
 		return batches[0].LogPosition()
 	}
 	return event.LogPosition{}
-}
-
-// SurveyPrefix describes from listings alone the objects of a log after first, through last. lineage is the log's cluster, and then its
-// ancestors. It counts the objects that none of those has. It also returns the keys that are certain to belong to that log, trimmed ones included.
-// Unless isComplete, any other cluster may be an ancestor, and so may have the objects before those of lineage.
-func SurveyPrefix(
-	listings map[event.ClusterID]Listing, lineage []event.ClusterID, isComplete bool, first, last Reference,
-) (missingCount uint64, keys []string) {
-	isListed, maxNumber := map[uint64]bool{}, last.Number
-	for _, clusterID := range lineage {
-		objectCounts, minNumber := map[uint64]int{}, maxNumber+1
-		for _, object := range listings[clusterID].objects {
-			objectCounts[object.Number]++
-			minNumber = min(minNumber, object.Number)
-		}
-		for _, object := range listings[clusterID].objects {
-			if object.Number > maxNumber || object.End.Index > last.End.Index {
-				continue
-			}
-			if object.Number > first.Number {
-				isListed[object.Number] = true
-			}
-			if objectCounts[object.Number] == 1 {
-				keys = append(keys, object.GetKey())
-			}
-		}
-		// The later objects of an ancestor are another history.
-		maxNumber = max(minNumber, 1) - 1
-	}
-	for _, listing := range listings {
-		for _, object := range listing.objects {
-			if !isComplete && object.Number > first.Number && object.Number <= maxNumber {
-				isListed[object.Number] = true
-			}
-		}
-	}
-	return last.Number - min(first.Number, last.Number) - uint64(len(isListed)), keys
 }

@@ -153,6 +153,6 @@ func (d deleter) recordDeletion(ctx context.Context, catalog Catalog, deletedInd
 		return err
 	}
 	value, _ := json.Marshal(deletedObjects{ObjectCount: index.earlier.GetLast().Number, ByteCount: index.earlier.TotalBytes}) // Integers cannot fail.
-	_, err = d.voter.WriteState(ctx, service.StateWrite{Key: deletedKey, Value: value})
+	_, err = d.voter.WriteState(ctx, service.StateWrite{Key: DeletedKey, Value: value})
 	return err
 }

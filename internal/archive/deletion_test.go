@@ -91,7 +91,7 @@ func TestDeletionSurvivesACrashAtEveryCall(t *testing.T) {
 		for index, reader := last.Index+1, NewReader(store, time.Minute); index <= objects[objectCount-1].End.Index; index++ {
 			segmenttest.RequireNoError(t, readIndex(t, reader, voter.record.Catalog, int(index)))
 		}
-		deleted, _ := decodeEntry[deletedObjects](voter.ListState(deletedKey))
+		deleted, _ := decodeEntry[deletedObjects](voter.ListState(DeletedKey))
 		if count := countStoredObjects(store, objects); count != objectCount-trimmedCount || deleted.ObjectCount != trimmedCount {
 			t.Fatalf("after a crash at call %d the store has %d objects, and the state has %+v", callCount, count, deleted)
 		}

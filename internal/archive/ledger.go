@@ -14,8 +14,8 @@ import (
 const (
 	// LedgerKey holds the trimplan.Ledger.
 	LedgerKey = "archive/ledger"
-	// deletedKey holds deletedObjects.
-	deletedKey = "archive/deleted"
+	// DeletedKey holds deletedObjects.
+	DeletedKey = "archive/deleted"
 )
 
 // deletedObjects describes the first objects of the catalog, which the store has no more. Only the status and the scrubber's rate depend on it.
@@ -58,7 +58,7 @@ func (a *Archiver) getLedger() trimplan.Ledger {
 }
 
 func (a *Archiver) getDeletedObjects() deletedObjects {
-	deleted, _ := decodeEntry[deletedObjects](a.voter.ListState(deletedKey))
+	deleted, _ := decodeEntry[deletedObjects](a.voter.ListState(DeletedKey))
 	return deleted
 }
 

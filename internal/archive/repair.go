@@ -43,7 +43,9 @@ func (r *repairer) repairNewestObjects(ctx context.Context, record Record) error
 		if err != nil {
 			return fmt.Errorf("%w, and it cannot be written again: %w", damage, err)
 		}
-		damaged, object = append(damaged, found), found.previous
+		if damaged, object = append(damaged, found), found.previous; r.isTrimmed(object) {
+			break
+		}
 	}
 	for _, found := range slices.Backward(damaged) {
 		if err := r.checkOrRepairObject(ctx, found, r.reader.probeObject, r.voter.GetBase().Index, newLogReader(r.voter)); err != nil {
@@ -77,8 +79,7 @@ func (r *repairer) readPreviousRecord(ctx context.Context, record Record) (Recor
 	return previous, err
 }
 
-// readLoggedRecord returns the record that ends with last. Its batch may also hold the refused
-// writes of other uploaders.
+// readLoggedRecord is findRecord for the batch at index version.
 func (r *repairer) readLoggedRecord(ctx context.Context, version event.Index, last Reference) (_ Record, previousVersion event.Index, _ error) {
 	if version <= r.voter.GetBase().Index {
 		return Record{}, 0, fmt.Errorf("this voter has removed the events after object %d", last.Number)
@@ -87,7 +88,13 @@ func (r *repairer) readLoggedRecord(ctx context.Context, version event.Index, la
 	if err != nil {
 		return Record{}, 0, err
 	}
-	writes, err := batches[0].DecodeControlRecords()
+	return findRecord(batches[0], last)
+}
+
+// findRecord returns the record that ends with last. batch may also hold the refused writes of other uploaders.
+func findRecord(batch event.Batch, last Reference) (_ Record, previousVersion event.Index, _ error) {
+	version := batch.Index()
+	writes, err := batch.DecodeControlRecords()
 	for _, write := range writes {
 		logged, err := DecodeRecord([]service.StateEntry{{Value: write.Value, Version: version}})
 		if write.Key == StateKey && err == nil && logged.GetLast() == last {
@@ -98,7 +105,7 @@ func (r *repairer) readLoggedRecord(ctx context.Context, version event.Index, la
 }
 
 // checkOrRepairObject writes found.last again if it is damaged. read has the batches after index after. As in
-// any upload, the store must have the preceding object, so a voter with the wrong store writes nothing.
+// any upload, the store must have the preceding object unless that is trimmed, so a voter with the wrong store writes nothing.
 func (r *repairer) checkOrRepairObject(ctx context.Context, found span, check objectCheck, after event.Index, read LogReader) error {
 	damage := check(ctx, found.last)
 	if !errors.Is(damage, ErrDamaged) {
@@ -115,16 +122,15 @@ func (r *repairer) checkOrRepairObject(ctx context.Context, found span, check ob
 
 // rewriteObject returns nil only after it has read every byte of found.last back.
 func (r *repairer) rewriteObject(ctx context.Context, found span, after event.Index, read LogReader) error {
-	earlier := NewEmptyCatalog(found.previous.End)
-	if found.previous.Number > 0 {
-		index, err := r.reader.fetchIndex(ctx, found.previous)
-		if err != nil {
-			return err
-		}
-		earlier = index.extendCatalog(found.previous.ClusterID)
+	earlier, err := r.loadEarlierCatalog(ctx, found)
+	if err != nil {
+		return err
 	}
 	writer := r.newWriter(found.last.ClusterID)
-	writer.throttle = &r.throttle
+	if writer.throttle = &r.throttle; r.isTrimmed(found.previous) {
+		record, _ := DecodeRecord(r.voter.ListState(StateKey)) // Without a record, the registrations prove the store.
+		writer.checkOtherObject = func(ctx context.Context) error { return r.checkCatalogIdentity(ctx, record.Catalog) }
+	}
 	// AddObject checks this too, but only after the log has been read.
 	if err := writer.checkStoreIdentity(ctx, earlier); err != nil {
 		return err
@@ -138,6 +144,47 @@ func (r *repairer) rewriteObject(ctx context.Context, found span, after event.In
 	}
 	_, err = writer.AddObject(ctx, earlier, batches)
 	return err
+}
+
+// isTrimmed reports whether a trim may have deleted object. A restored cluster's own grace period says nothing about its parent's deletions.
+func (r *repairer) isTrimmed(object Reference) bool {
+	return object.Number > 0 && object.End.Index <= findTrim(r.voter).Last.Index
+}
+
+// loadEarlierCatalog returns the Catalog that ends with found.previous. If a trim has deleted that object, the index of found.last
+// has it too, and so does a record in the log.
+func (r *repairer) loadEarlierCatalog(ctx context.Context, found span) (Catalog, error) {
+	if found.previous.Number == 0 {
+		return NewEmptyCatalog(found.previous.End), nil
+	}
+	index, err := r.reader.fetchIndex(ctx, found.previous)
+	if err == nil {
+		return index.extendCatalog(found.previous.ClusterID), nil
+	} else if !errors.Is(err, ErrDamaged) || !r.isTrimmed(found.previous) {
+		return Catalog{}, err
+	}
+	if index, err = r.reader.fetchIndex(ctx, found.last); err == nil {
+		return index.earlier, nil
+	} else if !errors.Is(err, ErrDamaged) {
+		return Catalog{}, err
+	}
+	return r.findLoggedCatalog(ctx, found.previous)
+}
+
+// findLoggedCatalog searches this voter's log for the record that ends with last.
+func (r *repairer) findLoggedCatalog(ctx context.Context, last Reference) (Catalog, error) {
+	current, err := DecodeRecord(r.voter.ListState(StateKey))
+	for after := max(last.End.Index, r.voter.GetBase().Index); err == nil && after < current.version; {
+		var batches []event.Batch
+		batches, err = readLog(ctx, r.voter, nil, after, current.version, logReadBytes)
+		for _, batch := range batches {
+			if logged, _, err := findRecord(batch, last); err == nil {
+				return logged.Catalog, nil
+			}
+			after = batch.Index()
+		}
+	}
+	return Catalog{}, cmp.Or(err, fmt.Errorf("this voter's log has no record of object %d, which a trim has deleted", last.Number))
 }
 
 // collectBatches returns the batches of the damaged object found.last. Segments do not end where objects

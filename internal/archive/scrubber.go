@@ -57,7 +57,7 @@ func (s *scrubber) run(ctx context.Context) {
 func (s *scrubber) scrubNextObject(ctx context.Context, catalog Catalog) {
 	skipped, endIndex := s.findLastSkippedObject(ctx, catalog), catalog.GetLast().End.Index
 	objectCount := catalog.GetLast().Number - max(skipped.Number, min(s.archiver.getDeletedObjects().ObjectCount, catalog.GetLast().Number))
-	skipped.End.Index = max(skipped.End.Index, s.archiver.getExpiredIndex(catalog))
+	skipped.End.Index = max(skipped.End.Index, s.findStartIndex(catalog))
 	if objectCount == 0 || skipped.End.Index >= endIndex {
 		return
 	}
@@ -78,6 +78,11 @@ func (s *scrubber) scrubNextObject(ctx context.Context, catalog Catalog) {
 	if s.nextIndex = found.last.End.Index%endIndex + 1; found.last.Number == 0 {
 		s.nextIndex = 0
 	}
+}
+
+// findStartIndex returns the last batch that needs no check. The parent of a restored cluster may have deleted trimmed objects before this one's grace period ends.
+func (s *scrubber) findStartIndex(catalog Catalog) event.Index {
+	return max(s.archiver.getExpiredIndex(catalog), findTrim(s.archiver.voter).Last.Index)
 }
 
 // findLastSkippedObject returns the newest object that is older than Options.ScrubAge, or the zero
@@ -110,7 +115,7 @@ func (s *scrubber) recheckSuspects(ctx context.Context, catalog Catalog) error {
 			}
 			_, first.err = s.checkObject(ctx, catalog, first.index, check)
 		}
-		if first.err != nil && first.index > s.archiver.getExpiredIndex(catalog) {
+		if first.err != nil && first.index > s.findStartIndex(catalog) {
 			return first.err
 		}
 	}

@@ -145,7 +145,7 @@ func (a *Archiver) computeUploadDelay(batch event.Batch, now time.Time) time.Dur
 	return min(max(interval-now.Sub(batch.Timestamp().Time()), 0), interval)
 }
 
-var bookkeepingKeys = []string{StateKey, LedgerKey, deletedKey, CheckpointKey}
+var bookkeepingKeys = []string{StateKey, LedgerKey, DeletedKey, CheckpointKey}
 
 // hasUserData is false for the archive's own records, which would otherwise keep an idle log uploading.
 func hasUserData(batch event.Batch) bool {

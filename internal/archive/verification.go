@@ -67,8 +67,9 @@ func (r *Reader) VerifyCluster(ctx context.Context, clusterID event.ClusterID, r
 	}
 	if len(histories.Catalogs) > 0 {
 		// The cluster may replace the checkpoint during the scan of its log, so that comes last.
-		if err = r.verifyNewestCheckpoint(ctx, histories.Catalogs[0], listing, manifest, &result); err == nil {
-			err = r.verifyObjects(ctx, clusterID, histories.Catalogs[0], manifest, &result, reportProgress)
+		var start ManifestPosition
+		if start, err = r.verifyNewestCheckpoint(ctx, histories.Catalogs[0], listing, manifest, &result); err == nil {
+			err = r.verifyObjects(ctx, clusterID, histories.Catalogs[0], start, &result, reportProgress)
 		}
 	}
 	return result, err
@@ -90,18 +91,26 @@ func (r *Reader) selectCluster(ctx context.Context, clusterID event.ClusterID) (
 	return clusterID, listings[clusterID], err
 }
 
-// verifyNewestCheckpoint also requires that a restore from that checkpoint needs no deleted object.
-func (r *Reader) verifyNewestCheckpoint(ctx context.Context, catalog Catalog, listing Listing, manifest Manifest, result *Verification) error {
+// verifyNewestCheckpoint also requires that a restore from that checkpoint needs no deleted object. It returns the last batch that the
+// archive need not have. That includes a trim whose grace period has not ended, because a restored cluster's parent may have deleted its objects.
+func (r *Reader) verifyNewestCheckpoint(
+	ctx context.Context, catalog Catalog, listing Listing, manifest Manifest, result *Verification,
+) (start ManifestPosition, _ error) {
 	checkpoint, state, err := r.FindCheckpoint(ctx, catalog, listing, manifest, catalog.GetLast().End.EndOffset, nil)
 	if err != nil {
-		return err
+		return start, err
 	}
-	var trimmedIndex event.Index
+	if start = manifest.Expired; start.EndIndex < catalog.GetStart().Index {
+		start = ManifestPosition{EndIndex: catalog.GetStart().Index, EndOffset: catalog.GetStart().EndOffset}
+	}
+	var trimmed event.LogPosition
 	if state != nil {
-		trimmedIndex, result.CheckpointEndOffset = state.GetTrim().Last.Index, checkpoint.End.EndOffset
+		trimmed, result.CheckpointEndOffset = state.GetTrim().Last, checkpoint.End.EndOffset
 	}
-	if trimmedIndex < max(manifest.Expired.EndIndex, catalog.GetStart().Index) {
+	if trimmed.Index < start.EndIndex {
 		result.addProblem(errors.New("the log is trimmed, and the archive has no intact checkpoint with the replicated state from before its start"))
+	} else {
+		start = ManifestPosition{EndIndex: trimmed.Index, EndOffset: trimmed.EndOffset}
 	}
 	for _, key := range slices.Compact([]string{manifest.Checkpoint.Key, checkpoint.key}) {
 		if key == "" {
@@ -110,24 +119,23 @@ func (r *Reader) verifyNewestCheckpoint(ctx context.Context, catalog Catalog, li
 		if _, err := retryRead(ctx, func() (any, error) { return nil, r.VerifyCheckpoint(ctx, key) }); errors.Is(err, ErrDamaged) {
 			result.addProblem(err)
 		} else if err != nil {
-			return err
+			return start, err
 		}
 	}
-	return nil
+	return start, nil
 }
 
 func (r *Reader) verifyObjects(
-	ctx context.Context, clusterID event.ClusterID, catalog Catalog, manifest Manifest, result *Verification, reportProgress func(Verification),
+	ctx context.Context, clusterID event.ClusterID, catalog Catalog, start ManifestPosition, result *Verification, reportProgress func(Verification),
 ) error {
-	expiredIndex := max(manifest.Expired.EndIndex, catalog.GetStart().Index)
-	if result.EndOffset = catalog.GetLast().End.EndOffset; expiredIndex >= catalog.GetLast().End.Index {
+	if result.EndOffset = catalog.GetLast().End.EndOffset; start.EndIndex >= catalog.GetLast().End.Index {
 		return nil // verifyNewestCheckpoint has reported that.
 	}
-	skipped, err := r.FindPrecedingObject(ctx, catalog, expiredIndex+1)
+	skipped, err := r.FindPrecedingObject(ctx, catalog, start.EndIndex+1)
 	if err != nil {
 		return err
 	}
-	result.StartOffset = max(manifest.Expired.EndOffset, catalog.GetStart().EndOffset)
+	result.StartOffset = start.EndOffset
 	return r.ScanObjectsAfter(ctx, catalog, skipped, func(object ScannedObject) error {
 		// A running cluster may have deleted the object since.
 		if object.Damage != nil && result.HasManifest {

@@ -18,6 +18,8 @@ type Writer struct {
 	pacing     pacing
 	// throttle is nil if the caller bounds its own attempts.
 	throttle *uploadThrottle
+	// checkOtherObject, unless nil, proves the store in place of the preceding object, which a trim may have deleted.
+	checkOtherObject func(context.Context) error
 }
 
 // AddObject stores and verifies the committed batches that follow catalog, and returns the
@@ -53,7 +55,7 @@ func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.
 // checkPredecessor is checkStoreIdentity, and also fails for a truncated object. That object then
 // stays the newest, which is repaired at once.
 func (w Writer) checkPredecessor(ctx context.Context, catalog Catalog) error {
-	if last := catalog.GetLast(); last.Number > 0 {
+	if last := catalog.GetLast(); last.Number > 0 && w.checkOtherObject == nil {
 		return w.probeObject(ctx, last)
 	}
 	return w.checkStoreIdentity(ctx, catalog)
@@ -63,6 +65,9 @@ func (w Writer) checkPredecessor(ctx context.Context, catalog Catalog) error {
 // preceding object or, before the first, the registrations of a majority. Otherwise a voter with
 // a directory on its own disk would record objects that vanish with its host.
 func (w Writer) checkStoreIdentity(ctx context.Context, catalog Catalog) error {
+	if w.checkOtherObject != nil {
+		return w.checkOtherObject(ctx)
+	}
 	if last := catalog.GetLast(); last.Number > 0 {
 		_, err := w.fetchIndex(ctx, last)
 		return err

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,12 @@ type origin struct {
 
 // originLimits is what the earlier attempts of a restore have found.
 type originLimits struct {
-	isForbidden bool
+	// rejectedEnds are the positions of states that the merged log has not reached, or contradicts.
+	rejectedEnds []event.LogPosition
+	// minTrimmedIndex, unless 0, prefers a voter's state whose trim has passed that batch, after which the copies have a gap.
+	minTrimmedIndex event.Index
+	// skipsLastObject starts the merge after the checkpoint's last object, which is damaged.
+	skipsLastObject bool
 	// gapLoss, unless empty, describes a gap before the checkpoint that no directory fills.
 	gapLoss string
 	// damagedRuns are directories of the archived index, whose request IDs are taken from the log instead.
@@ -54,8 +60,8 @@ func (l *originLimits) isDamaged(run keyversion.Run) bool {
 	})
 }
 
-func (l *originLimits) isIntact(state *logstate.Machine) bool {
-	return !slices.ContainsFunc(state.GetVersions().ListRuns(), l.isDamaged)
+func (l *originLimits) isUsable(state *logstate.Machine) bool {
+	return !slices.Contains(l.rejectedEnds, state.LogPosition()) && !slices.ContainsFunc(state.GetVersions().ListRuns(), l.isDamaged)
 }
 
 func getMaxEndOffset(config Config) event.Offset {
@@ -68,19 +74,22 @@ func getMaxEndOffset(config Config) event.Offset {
 // selectOrigin sets s.origin. catalog is empty without an archive.
 func (s *selection) selectOrigin(ctx context.Context, reader *archive.Reader, config Config, catalog archive.Catalog) (err error) {
 	s.origin = origin{state: logstate.NewMachine(event.LogPosition{})}
-	if s.limits.isForbidden {
-		return nil
-	}
 	var checkpoint archive.Checkpoint
 	var state *logstate.Machine
+	if s.limits.minTrimmedIndex > 0 {
+		state = s.findTrimmedState(getMaxEndOffset(config), s.limits.minTrimmedIndex)
+	}
 	if catalog.GetLast().Number > 0 {
-		if checkpoint, state, err = reader.FindCheckpoint(ctx, catalog, s.listings[s.clusterID], s.manifests[s.clusterID], getMaxEndOffset(config), s.limits.isIntact); err != nil {
-			return err
-		}
 		s.first = reader.ReadFirstLogPosition(ctx, catalog)
 	}
-	if state == nil && s.first.Index == 0 {
-		state = s.findTrimmedState(config)
+	if state == nil && catalog.GetLast().Number > 0 {
+		if checkpoint, state, err = reader.FindCheckpoint(ctx, catalog, s.listings[s.clusterID], s.manifests[s.clusterID], getMaxEndOffset(config), s.limits.isUsable); err != nil {
+			return err
+		}
+		// A replay from the first batch would search for every deleted object before checkOrigin ends it.
+		if state == nil && s.first.Index == 0 {
+			state = s.findTrimmedState(getMaxEndOffset(config), 1)
+		}
 	}
 	if state == nil {
 		return nil
@@ -95,27 +104,37 @@ func (s *selection) selectOrigin(ctx context.Context, reader *archive.Reader, co
 	if catalog.GetLast().End.Index <= trimmed.Index {
 		return nil
 	}
-	return s.selectBaseObject(ctx, reader, catalog, trimmed)
+	return s.selectBaseObject(ctx, reader, config, catalog, trimmed)
 }
 
-// findTrimmedState returns the state with the latest trim among the voters' directories, or nil if none has a trim.
-func (s *selection) findTrimmedState(config Config) (found *logstate.Machine) {
-	var endIndex, trimmedIndex event.Index
+// listTrimmedStates returns the usable states in the voters' directories whose trims have passed batch minTrimmedIndex, which is at least 1.
+func (s *selection) listTrimmedStates(minTrimmedIndex event.Index) (states []*logstate.Machine) {
+	var endIndex event.Index
 	for _, current := range s.sources {
 		endIndex = max(endIndex, current.last.Index)
 	}
 	for _, current := range s.sources {
 		state, err := logstate.ReadCheckpoint(vfs.OS, current.name, s.clusterID)
-		if err == nil && s.limits.isIntact(state) && state.GetTrim().Last.Index > trimmedIndex && state.LogPosition().Index <= endIndex && state.LogPosition().EndOffset <= getMaxEndOffset(config) {
-			found, trimmedIndex = state, state.GetTrim().Last.Index
+		if err == nil && s.limits.isUsable(state) && state.GetTrim().Last.Index >= minTrimmedIndex && state.LogPosition().Index <= endIndex {
+			states = append(states, state)
+		}
+	}
+	return states
+}
+
+// findTrimmedState returns the one of listTrimmedStates with the latest trim that ends at or before maxEndOffset, or nil.
+func (s *selection) findTrimmedState(maxEndOffset event.Offset, minTrimmedIndex event.Index) (found *logstate.Machine) {
+	for _, state := range s.listTrimmedStates(minTrimmedIndex) {
+		if state.LogPosition().EndOffset <= maxEndOffset && (found == nil || state.GetTrim().Last.Index > found.GetTrim().Last.Index) {
+			found = state
 		}
 	}
 	return found
 }
 
 // selectBaseObject starts the merge at the checkpoint's last object, or at the first that a directory overlaps: its
-// events may be the last copy of a damaged object. It takes the objects before that from the listing, without reading them.
-func (s *selection) selectBaseObject(ctx context.Context, reader *archive.Reader, catalog archive.Catalog, trimmed event.LogPosition) (err error) {
+// events may be the last copy of a damaged object. It checks only that the archive lists the objects before that.
+func (s *selection) selectBaseObject(ctx context.Context, reader *archive.Reader, config Config, catalog archive.Catalog, trimmed event.LogPosition) (err error) {
 	o := &s.origin
 	firstIndex := min(o.index.GetEnd().Index+1, o.end.Index)
 	for _, current := range s.sources {
@@ -123,12 +142,18 @@ func (s *selection) selectBaseObject(ctx context.Context, reader *archive.Reader
 			firstIndex, o.coversSources = overlapIndex, true
 		}
 	}
-	if o.base, err = reader.FindPrecedingObject(ctx, catalog, firstIndex); err != nil {
+	if s.limits.skipsLastObject {
+		var isContinued bool
+		if o.base, isContinued, err = reader.FindContinuedObject(ctx, catalog, o.end, getMaxEndOffset(config)); err == nil && (!isContinued || o.index.GetEnd() != o.end) {
+			return s.rejectOrigin()
+		}
+	} else {
+		o.base, err = reader.FindPrecedingObject(ctx, catalog, firstIndex)
+	}
+	if err != nil {
 		return err
 	}
-	lastTrimmed, err := reader.FindPrecedingObject(ctx, catalog, max(trimmed.Index, catalog.GetStart().Index)+1)
-	lineage, isComplete := s.listLineage()
-	missingCount, skippedKeys := archive.SurveyPrefix(s.listings, lineage, isComplete, lastTrimmed, o.base)
+	missingCount, skippedKeys, err := reader.SurveyPrefix(ctx, catalog, s.listings, max(trimmed.Index, catalog.GetStart().Index), o.base)
 	if o.skippedKeys = skippedKeys; s.limits.gapLoss != "" {
 		o.losses = append(o.losses, s.limits.gapLoss)
 	}
@@ -139,47 +164,58 @@ func (s *selection) selectBaseObject(ctx context.Context, reader *archive.Reader
 	return err
 }
 
-// listLineage returns the selected cluster and the ancestors that manifests name. isComplete is false if an earlier release restored one of them.
-func (s *selection) listLineage() (lineage []event.ClusterID, isComplete bool) {
-	for id := s.clusterID; !id.IsZero() && !slices.Contains(lineage, id); id, _ = event.ParseClusterID(s.manifests[id].ParentID) {
-		lineage = append(lineage, id)
-	}
-	_, isRestored := lineage[len(lineage)-1].GetRestoreOffset()
-	return lineage, !isRestored
+// rejectOrigin makes the next attempt start from another state, or from the first batch.
+func (s *selection) rejectOrigin() error {
+	s.limits.rejectedEnds, s.limits.gapLoss, s.limits.skipsLastObject = append(s.limits.rejectedEnds, s.origin.end), "", false
+	return errOriginChanged
 }
 
 // checkOrigin takes the end of the merged log, and whether no batch follows it. The state and the index of another history would give wrong answers.
-func (s *selection) checkOrigin(position event.LogPosition, isEnd bool) error {
-	switch end := s.origin.end; {
-	case position.Index < end.Index && isEnd && s.origin.coversSources:
-		s.limits.gapLoss = fmt.Sprintf("Archived events from offset %d are damaged or missing, and no --source has them. "+
-			"They stay unreadable until you put their objects back; `quorlog archive verify` lists those.", position.EndOffset)
-	case position.Index < end.Index && isEnd, position.Index == end.Index && position != end:
-		s.limits.isForbidden = true
+// It also repeats a restore that a gap has ended, if another origin can pass that gap.
+func (s *selection) checkOrigin(config Config, position event.LogPosition, isEnd bool) error {
+	end, limits := s.origin.end, s.limits
+	switch isShort := isEnd && position.Index < end.Index; {
+	case isShort && (s.origin.coversSources || s.origin.checkpoint.Key != "" && !limits.skipsLastObject):
+		limits.skipsLastObject = !s.origin.coversSources
+		limits.gapLoss = cmp.Or(limits.gapLoss, fmt.Sprintf("Archived events from offset %d are damaged or missing, and no --source has them. "+
+			"They stay unreadable until you put their objects back; `quorlog archive verify` lists those.", position.EndOffset))
+	case isShort, position.Index == end.Index && position != end:
+		return s.rejectOrigin()
+	case isEnd && s.findTrimmedState(getMaxEndOffset(config), max(position.Index, 1)) != nil:
+		limits.minTrimmedIndex, limits.gapLoss, limits.skipsLastObject = max(position.Index, 1), "", false
 	default:
 		return nil
 	}
 	return errOriginChanged
 }
 
-// checkTrimmedEnd explains an --end-offset that no checkpoint precedes, in a log whose start is deleted.
+// checkTrimmedEnd explains an --end-offset that no state precedes, in a log whose start is deleted.
 func (s *selection) checkTrimmedEnd(ctx context.Context, reader *archive.Reader, config Config, availableEndOffset event.Offset) error {
-	if config.EndOffset == nil || availableEndOffset >= min(*config.EndOffset, s.deletedEndOffset) {
+	if config.EndOffset == nil || availableEndOffset >= *config.EndOffset {
 		return nil
 	}
-	remedy := "the archive has no intact checkpoint; put one back, or add a voter's directory with --source"
-	if oldest := reader.FindOldestCheckpoint(ctx, s.listings[s.clusterID], s.deletedEndOffset); oldest.End.EndOffset > *config.EndOffset {
-		remedy = fmt.Sprintf("the oldest checkpoint ends at offset %d; use that or a later end, or add an older backup with --source", oldest.End.EndOffset)
+	if availableEndOffset < s.deletedEndOffset {
+		remedy := "the archive has no intact checkpoint; put one back, or add a voter's directory with --source"
+		if oldest := reader.FindOldestCheckpoint(ctx, s.listings[s.clusterID], s.deletedEndOffset); oldest.End.EndOffset > *config.EndOffset {
+			remedy = fmt.Sprintf("the oldest checkpoint ends at offset %d; use that or a later end, or add an older backup with --source", oldest.End.EndOffset)
+		}
+		return fmt.Errorf("--end-offset is %d, and a trim has deleted the events before offset %d. A restore so starts from a checkpoint, and %s",
+			*config.EndOffset, s.deletedEndOffset, remedy)
 	}
-	return fmt.Errorf("--end-offset is %d, and a trim has deleted the events before offset %d. A restore so starts from a checkpoint, and %s",
-		*config.EndOffset, s.deletedEndOffset, remedy)
+	for _, state := range s.listTrimmedStates(1) {
+		if startOffset := state.GetTrim().Last.EndOffset; availableEndOffset < startOffset && state.LogPosition().EndOffset > *config.EndOffset {
+			return fmt.Errorf("--end-offset is %d, and a trim has removed the events before offset %d. A restore so starts from a voter's replicated state, "+
+				"which ends at offset %d; use that or a later end, or add an older backup with --source", *config.EndOffset, startOffset, state.LogPosition().EndOffset)
+		}
+	}
+	return nil
 }
 
 // copyIndex makes the key versions, and the index of every target, start from the origin's.
 func (s *selection) copyIndex(ctx context.Context, reader *archive.Reader, built *output) error {
 	err := built.storeVersions(ctx)
 	if failure, isReadError := errors.AsType[*keyversion.ReadError](err); isReadError && errors.Is(err, keyversion.ErrDamaged) && !s.limits.isDamaged(failure.Run) {
-		s.limits.damagedVersions = append(s.limits.damagedVersions, failure.Run)
+		s.limits.damagedVersions, s.limits.gapLoss, s.limits.skipsLastObject = append(s.limits.damagedVersions, failure.Run), "", false
 		return errOriginChanged
 	} else if err != nil {
 		return err

@@ -123,6 +123,10 @@ func (o *output) finish(ctx context.Context, lineage archive.Lineage, catalog ar
 	if _, isRecorded := o.state.Get(archive.CheckpointKey); isRecorded || o.checkpoint.Key != "" {
 		writes = append(writes, o.checkpoint.BuildWrite())
 	}
+	// That record counts the objects of a catalog that the new cluster does not continue.
+	if _, isRecorded := o.state.Get(archive.DeletedKey); isRecorded && catalog.GetLast().Number == 0 {
+		writes = append(writes, event.StateWrite{Key: archive.DeletedKey})
+	}
 	if err := o.addBatch(buildFirstBatch(o.state.LogPosition(), lineage, catalog, writes...), archive.Reference{}); err != nil {
 		return err
 	}

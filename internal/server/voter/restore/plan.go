@@ -28,7 +28,7 @@ type Result struct {
 	Losses []string `json:"losses"`
 	// UnreadEndOffset ends the archived events that were not read, because a checkpoint covers them.
 	UnreadEndOffset event.Offset `json:"unread_end_offset"`
-	// The events before ArchivedEndOffset are only in the archive, in ObjectCount objects of TotalBytes. A plan has none of the three.
+	// The events before ArchivedEndOffset are only in the archive. ObjectCount objects of TotalBytes have those that are not trimmed. A plan has none of the three.
 	ArchivedEndOffset event.Offset `json:"archived_end_offset"`
 	ObjectCount       uint64       `json:"object_count"`
 	TotalBytes        int64        `json:"total_bytes"`

@@ -119,15 +119,21 @@ func (s *selection) finishOutput(ctx context.Context, reader *archive.Reader, co
 		return err
 	}
 	var catalog archive.Catalog
-	if built.lastObject.Number > 0 {
-		if catalog, err = reader.LoadCatalog(ctx, built.lastObject); err != nil {
+	if trimmedIndex := built.state.GetTrim().Last.Index; built.lastObject.Number > 0 {
+		catalog, err = reader.LoadCatalog(ctx, built.lastObject)
+		if err == nil {
+			result.ArchivedEndOffset = catalog.GetLast().End.EndOffset
+			result.ObjectCount, result.TotalBytes, err = reader.MeasureObjectsAfter(ctx, catalog, trimmedIndex)
+		} else if errors.Is(err, archive.ErrDamaged) && built.lastObject.End.Index <= trimmedIndex {
+			err = nil // The directories have all that the trim has kept, and the new cluster's archive begins there.
+		}
+		if err != nil {
 			return err
 		}
 	}
 	if err := reader.CheckListings(ctx, s.listings); err != nil {
 		return err
 	}
-	result.ArchivedEndOffset, result.ObjectCount, result.TotalBytes = catalog.GetLast().End.EndOffset, built.lastObject.Number, catalog.TotalBytes
 	result.DeniedObjects = slices.Sorted(slices.Values(s.deniedKeys))
 	err = built.finish(ctx, s.buildLineage(config.Purpose, result), catalog)
 	result.IsRestored = err == nil
@@ -151,7 +157,7 @@ func (s *selection) mergeSources(ctx context.Context, config Config, built *outp
 		if err == nil && batch == nil && s.fillGap(ctx, merged) {
 			continue
 		}
-		if originError := s.checkOrigin(merged.logPosition, err == nil && batch == nil); originError != nil {
+		if originError := s.checkOrigin(config, merged.logPosition, err == nil && batch == nil); originError != nil {
 			return originError
 		}
 		isAtLimit := config.EndOffset != nil && merged.logPosition.EndOffset >= *config.EndOffset
@@ -180,7 +186,10 @@ func (s *selection) mergeSources(ctx context.Context, config Config, built *outp
 			result.AvailableEndOffset, result.DiscardedBranches = merged.logPosition.EndOffset, merged.listDiscarded(result.EndOffset)
 			return nil
 		}
-		merged.acceptBatch(batch, holders)
+		// A replicated state has applied only committed batches.
+		if merged.acceptBatch(batch, holders); batch.LogPosition() == s.origin.end {
+			merged.provenIndex = max(merged.provenIndex, batch.Index())
+		}
 		for unproven = append(unproven, batch.LogPosition()); len(unproven) > 0 && unproven[0].Index <= merged.provenIndex; unproven = unproven[1:] {
 			result.ProvenEndOffset, s.provenEndIndex = unproven[0].EndOffset, unproven[0].Index
 		}
