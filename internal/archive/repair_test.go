@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -96,5 +97,20 @@ func TestNewerObjectIsNotDamage(t *testing.T) {
 	store.objects.Store(object.GetKey(), encoded)
 	if err := NewReader(store, time.Minute).probeObject(t.Context(), object); !errors.Is(err, wire.ErrUnsupportedFormat) || errors.Is(err, ErrDamaged) {
 		t.Errorf("the probe returned %v", err)
+	}
+}
+
+func TestFirstObjectOfATrimmedLogIsWrittenAgain(t *testing.T) {
+	for _, objectCount := range []int{21, 40} {
+		archiver, store, voter, objects := buildRecordedArchive(t, objectCount)
+		voter.base = objects[19].End
+		voter.state.Store(logstate.TrimKey, logstate.EncodeTrim(voter.base, nil))
+		for _, object := range objects[:21] {
+			store.objects.Delete(object.GetKey())
+		}
+		segmenttest.RequireNoError(t, archiver.repairer.repairNewestObjects(t.Context(), voter.record))
+		found := span{previous: objects[19], last: objects[20]}
+		segmenttest.RequireNoError(t, archiver.repairer.checkOrRepairObject(t.Context(), found, archiver.reader.probeObject, voter.base.Index, newLogReader(voter)))
+		segmenttest.RequireNoError(t, NewReader(store, time.Minute).ScanObjectsAfter(t.Context(), voter.record.Catalog, objects[19], getDamage))
 	}
 }

@@ -164,7 +164,7 @@ func (o *restoreOptions) describeResult(result restore.Result) []string {
 	}
 	lines := []string{
 		fmt.Sprintf("Restored cluster %s from %s.", result.SourceClusterID, origin),
-		fmt.Sprintf("The %s ends at offset %d, at %s. Events from offset %[2]d on are lost, and new ones take their offsets.", subject, result.EndOffset, result.EndTime.Format(time.RFC3339)),
+		fmt.Sprintf("The %s ends at offset %d, at %s. New events take the offsets from %[2]d on, even if the old cluster had used them.", subject, result.EndOffset, result.EndTime.Format(time.RFC3339)),
 	}
 	if result.ProvenEndOffset < result.EndOffset {
 		lines = append(lines, fmt.Sprintf("Kept %s that may have been acknowledged, although no copy proves a commit.", describeOffsets(result.ProvenEndOffset, result.EndOffset)))

@@ -244,3 +244,67 @@ func TestArchiveThatBeganAfterATrimIsRestored(t *testing.T) {
 	uploadCheckpoint(t, store, log[:45])
 	requireRestoredIDs(t, Config{Store: store}, log, 25)
 }
+
+// newTrimmedStore has buildTrimmedLog in objects of 10 batches without the first two, and a checkpoint at each of checkpointIndexes.
+func newTrimmedStore(t *testing.T, log []event.Batch, checkpointIndexes ...int) objectstore.Store {
+	store := newStore(t)
+	uploadLog(t, store, log, 10)
+	for _, index := range checkpointIndexes {
+		uploadCheckpoint(t, store, log[:index])
+	}
+	writeExpiry(t, store, testClusterID, log[24])
+	paths := globStore(t, store, "objects/*/*")
+	segmenttest.RequireNoError(t, errors.Join(os.Remove(paths[0]), os.Remove(paths[1])))
+	return store
+}
+
+func TestDamageBeforeACheckpointLeavesTheLongestProvenLog(t *testing.T) {
+	log := buildTrimmedLog(t)
+	for _, test := range []struct{ checkpointIndex, damagedIndex, endIndex int }{{58, 55, 54}, {60, 55, 54}, {48, 45, 44}} {
+		store := newTrimmedStore(t, log, 40, test.checkpointIndex)
+		damageBatch(t, store.String(), log[test.damagedIndex-1])
+		result := requireRestoredIDs(t, Config{Store: store, AcceptsLoss: true}, log, 25)
+		if expected := log[test.endIndex-1].EndOffset(); len(result.Losses) != 1 || result.EndOffset != expected {
+			t.Errorf("%+v: the log ends at offset %d with the losses %q, expected offset %d and one loss", test, result.EndOffset, result.Losses, expected)
+		}
+	}
+}
+
+func TestDamagedLastObjectOfTheOnlyCheckpointDoesNotEndTheLog(t *testing.T) {
+	log := buildTrimmedLog(t)
+	store := newTrimmedStore(t, log, 50)
+	damageBatch(t, store.String(), log[44])
+	requireFailure(t, Config{Store: store}, "events from offset 42 are damaged or missing")
+	if result := requireRestoredIDs(t, Config{Store: store, AcceptsLoss: true}, log, 25); result.EndOffset != 58 || result.ObjectCount != 4 {
+		t.Errorf("the result is %+v, expected offset 58 in 4 objects", result)
+	}
+}
+
+func TestVoterWhoseTrimPassesAnOutdatedArchiveIsRestored(t *testing.T) {
+	log, store := buildTrimmedLog(t), newStore(t)
+	uploadLog(t, store, log[:4], 2)
+	uploadCheckpoint(t, store, log[:4])
+	directory := writeVoter(t, "a", log)
+	segmenttest.RequireNoError(t, logstate.WriteCheckpoint(vfs.OS, directory, testClusterID, replayState(t, log[:40])))
+	removeFirstSegments(t, directory, 1)
+	if result := requireRestoredIDs(t, Config{Store: store, SourceDirectories: []string{directory}, AcceptsLoss: true}, log, 25); result.EndOffset != 58 {
+		t.Errorf("the log ends at offset %d, expected 58", result.EndOffset)
+	}
+	requireFailure(t, Config{SourceDirectories: []string{directory}, EndOffset: new(event.Offset(35))}, "replicated state, which ends at offset 38")
+}
+
+func TestUnusedObjectHidesNoLostOne(t *testing.T) {
+	log, store := buildLog(60), newStore(t)
+	uploadLog(t, store, log[:2], 1)
+	unused := globStore(t, store, "objects/*/000000002-*")
+	segmenttest.RequireNoError(t, os.Remove(globStore(t, store, "objects/*/000000001-*")[0]))
+	uploadLog(t, store, log, 3)
+	uploadCheckpoint(t, store, log)
+	requireRestoredIDs(t, Config{Store: store}, log, 0)
+	for _, path := range globStore(t, store, "objects/*/000000002-*") {
+		if path != unused[0] {
+			segmenttest.RequireNoError(t, os.Remove(path))
+		}
+	}
+	requireFailure(t, Config{Store: store}, "lacks 1 objects before offset 57")
+}
