@@ -61,6 +61,11 @@ func printPlan(output io.Writer, plan restore.Result) error {
 func describePlannedLog(plan restore.Result) []string {
 	lines := []string{fmt.Sprintf("The restored log of cluster %s would end at offset %d, at %s. No source can show whether the cluster had later events.",
 		plan.SourceClusterID, plan.EndOffset, describeTime(plan.EndTime))}
+	discarded := plan.DiscardedBranches
+	if plan.EndTime.IsZero() && plan.AvailableEndOffset == 0 {
+		lines[0], discarded = fmt.Sprintf("No source has the start of the log of cluster %s, so nothing can be restored. Add the voters' --archive, or another --source.",
+			plan.SourceClusterID), nil
+	}
 	if plan.ProvenEndOffset < plan.AvailableEndOffset {
 		lines = append(lines, fmt.Sprintf("The last proven commit ends at offset %d. The later %s may have been acknowledged, or another leader may have "+
 			"given those offsets to other events.", plan.ProvenEndOffset, describeOffsets(plan.ProvenEndOffset, plan.AvailableEndOffset)))
@@ -74,7 +79,7 @@ func describePlannedLog(plan restore.Result) []string {
 			lines = append(lines, fmt.Sprintf("Damage in %s: %s.", source.Name, source.Reason))
 		}
 	}
-	for _, branch := range plan.DiscardedBranches {
+	for _, branch := range discarded {
 		lines = append(lines, fmt.Sprintf("It would discard %s of %s.", describeOffsets(branch.StartOffset, branch.EndOffset), branch.Source))
 	}
 	for _, directory := range plan.SkippedSources {

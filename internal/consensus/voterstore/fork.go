@@ -30,11 +30,8 @@ func ForkDirectory(fileSystem vfs.FS, dataDirectory string, parentID, clusterID 
 	if err := segment.RelabelLog(fileSystem, filepath.Join(dataDirectory, LogDirectoryName), parentID, clusterID); err != nil {
 		return err
 	}
-	// The voter would otherwise rebuild the replicated state from the archive. It does so if the checkpoint is damaged.
-	if machine, err := logstate.ReadCheckpoint(fileSystem, dataDirectory, parentID); err == nil && machine.LogPosition().Index > 0 {
-		if err := logstate.WriteCheckpoint(fileSystem, dataDirectory, clusterID, machine); err != nil {
-			return err
-		}
+	if err := logstate.RelabelCheckpoint(fileSystem, dataDirectory, parentID, clusterID); err != nil {
+		return err
 	}
 	record := state.current
 	record.name, record.voterNames = name, nil

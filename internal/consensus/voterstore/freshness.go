@@ -118,7 +118,7 @@ func (s *Store) discardLostBatches() error {
 		return nil
 	}
 	s.hasLostBatches = false
-	s.recordLastSegment() // The stored index may be that of a lost batch.
+	_ = s.recordLastSegment() // The stored index may be that of a lost batch. The next batch repeats a write that it depends on.
 	// On a full disk the next Append does it.
 	if err := s.log.DiscardLostBatches(); !errors.Is(err, syscall.ENOSPC) {
 		return err

@@ -36,7 +36,7 @@ const incompleteRestoreText = "If a voter has an incomplete copy of the result o
 	"empty its data and runtime directories, and copy the result again"
 
 var remedies = map[raft.WaitReason]remedy{
-	raft.WaitReasonInitialVoters: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
+	raft.WaitReasonInitialVoters: {text: "this voter is in no cluster yet, and a new cluster forms only when all its voters are running; start MISSING"},
 	raft.WaitReasonInitialVoterProposals: {text: "a new cluster forms only when all its voters propose it, and these have started but do not: MISSING; " +
 		"check that they run and reach all voters, and follow their warnings. " + incompleteRestoreText},
 	raft.WaitReasonInitialVoterLogs: {text: "the logs of MISSING end differently from this voter's, so no cluster can form; " +

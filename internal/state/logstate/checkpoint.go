@@ -1,6 +1,7 @@
 package logstate
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,21 @@ func WriteCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.Cl
 
 func writeSnapshot(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, snapshot []byte) error {
 	return vfs.WriteChecksummedFile(fileSystem, filepath.Join(dataDirectory, CheckpointFileName), append(clusterID[:], snapshot...))
+}
+
+// RelabelCheckpoint gives a checkpoint of cluster parentID to cluster clusterID. It leaves a missing or damaged one to the voter's repair.
+// It returns a read error, because the voter would reject a checkpoint that later becomes readable with the parent's ID.
+func RelabelCheckpoint(fileSystem vfs.FS, dataDirectory string, parentID, clusterID event.ClusterID) error {
+	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, CheckpointFileName))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrCorrupt) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if snapshot, isOfParent := bytes.CutPrefix(payload, parentID[:]); isOfParent {
+		return writeSnapshot(fileSystem, dataDirectory, clusterID, snapshot)
+	}
+	return nil
 }
 
 // ListCheckpointEntries is Machine.List on the checkpoint of a stopped voter. A damaged one has no entries.
