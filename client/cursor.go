@@ -36,6 +36,8 @@ type CursorStatus struct {
 	Lag uint64 `json:"lag"`
 	// HasConsumers means that the cursor's Kafka group has consumers. Only ListCursors sets it.
 	HasConsumers bool `json:"has_consumers,omitempty"`
+	// MovesWithAppends means that an append's [CursorMove] has set NextOffset, so the worker may be running although it saves nothing.
+	MovesWithAppends bool `json:"moves_with_appends,omitempty"`
 }
 
 // GetCursor sees every write acknowledged before the call. If the cursor does not exist, it

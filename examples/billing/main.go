@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/client"
 )
@@ -37,9 +38,12 @@ func chargeDeliveries(ctx context.Context, config client.Config) error {
 	}
 	defer cluster.Close()
 
-	// On the first run the cursor does not exist, and its NextOffset is 0.
 	cursor, err := cluster.GetCursor(ctx, "billing")
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
+	if errors.Is(err, client.ErrNotFound) {
+		// The first run begins at the start of the log, which is 0 only until a trim.
+		cursor.NextOffset, _, err = cluster.FindOffset(ctx, time.Unix(0, 0))
+	}
+	if err != nil {
 		return err
 	}
 	deliveries := client.Filter{Topic: "parcel-scans", Headers: []client.Header{{Name: "status", Value: []byte("delivered")}}}

@@ -16,7 +16,9 @@ async function recoverLedger(ledger) {
 }
 
 async function fetchNextEntry(cluster, lastEntry) {
-  const query = new URLSearchParams({ topic: "parcel-scans", header: "status=delivered", from: lastEntry.next_offset, wait: "10s", encoding: "json" });
+  const query = new URLSearchParams({ topic: "parcel-scans", header: "status=delivered", wait: "10s", encoding: "json" });
+  // The first read begins at the start of the log, which is 0 only until a trim.
+  if (lastEntry.next_offset > 0) query.set("from", lastEntry.next_offset);
   // Another cluster, such as a restored one, then refuses the offset.
   if (lastEntry.cluster_id) query.set("cluster_id", lastEntry.cluster_id);
   const { headers, json: page } = await cluster.fetchJson(`/v1/events?${query}`);

@@ -20,10 +20,11 @@ INSERT OR IGNORE INTO position VALUES (1, 0, NULL);
 
 def process_page(cluster, database):
     next_offset, cluster_id = database.execute("SELECT next_offset, cluster_id FROM position").fetchone()
-    query = {"topic": "parcel-scans", "header": "status=delivered", "from": next_offset, "wait": "10s", "encoding": "json"}
+    query = {"topic": "parcel-scans", "header": "status=delivered", "wait": "10s", "encoding": "json"}
+    # The first read begins at the start of the log, which is 0 only until a trim.
     if cluster_id:
-        # Another cluster, such as a restored one, then refuses the offset.
-        query["cluster_id"] = cluster_id
+        # Another cluster, such as a restored one, refuses the offset.
+        query.update({"from": next_offset, "cluster_id": cluster_id})
     headers, page = cluster.call_with_retries(cluster.fetch_json, "/v1/events?" + urllib.parse.urlencode(query))
     charges = [(event["offset"], event.get("key_text")) for event in page["events"]]
     with database:

@@ -15,7 +15,9 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/client"
 )
@@ -52,26 +54,70 @@ func processClaims(ctx context.Context, config client.Config) error {
 	}
 	cursor, err := cluster.GetCursor(ctx, workerName)
 	if errors.Is(err, client.ErrNotFound) {
-		if cursor, err = cluster.AdvanceCursor(ctx, cursor, 0); errors.Is(err, client.ErrVersionConflict) {
+		// The first run begins at the start of the log, which is 0 only until a trim.
+		if cursor.NextOffset, _, err = cluster.FindOffset(ctx, time.Unix(0, 0)); err != nil {
+			return err
+		}
+		if cursor, err = cluster.AdvanceCursor(ctx, cursor, cursor.NextOffset); errors.Is(err, client.ErrVersionConflict) {
 			cursor, err = cluster.GetCursor(ctx, workerName) // Another instance has just created it.
 		}
 	}
-	if err != nil {
-		return err
+	for err == nil {
+		nextOffset, conflict := followClaims(ctx, cluster, fence, cursor.NextOffset)
+		if !errors.Is(conflict, client.ErrVersionConflict) {
+			return conflict
+		}
+		// skipEvents is not fenced, so an earlier instance may have advanced the cursor.
+		if cursor, err = cluster.GetCursor(ctx, workerName); err == nil && cursor.NextOffset <= nextOffset {
+			return conflict
+		} else if err == nil {
+			err = checkFence(ctx, cluster, fence)
+		}
 	}
-	for page, err := range cluster.TailFiltered(ctx, cursor.NextOffset, client.Filter{Topic: "claims"}) {
+	return err
+}
+
+func checkFence(ctx context.Context, cluster *client.Client, fence client.Fence) error {
+	writers, err := cluster.ListWriters(ctx)
+	if err == nil && !slices.ContainsFunc(writers, func(writer client.Writer) bool { return writer.Fence == fence }) {
+		return client.ErrFenced
+	}
+	return err
+}
+
+// followClaims runs until an error, and also returns the offset at which it has left the cursor.
+func followClaims(ctx context.Context, cluster *client.Client, fence client.Fence, nextOffset client.Offset) (client.Offset, error) {
+	for page, err := range cluster.TailFiltered(ctx, nextOffset, client.Filter{Topic: "claims"}) {
+		if err == nil && len(page.Records) == 0 && page.NextOffset > nextOffset {
+			nextOffset, err = skipEvents(ctx, cluster, nextOffset, page.NextOffset)
+		}
 		if err != nil {
-			return err
+			return nextOffset, err
 		}
 		for _, claim := range page.Records {
-			move := client.CursorMove{Name: workerName, From: cursor.NextOffset, To: claim.Offset + 1}
+			move := client.CursorMove{Name: workerName, From: nextOffset, To: claim.Offset + 1}
 			if err := decideClaim(ctx, cluster, claim, client.Conditions{Fence: fence, Cursor: move}); err != nil {
-				return err
+				return nextOffset, err
 			}
-			cursor.NextOffset = move.To
+			nextOffset = move.To
 		}
 	}
-	return ctx.Err()
+	return nextOffset, ctx.Err()
+}
+
+// skipEvents moves the cursor across a range without claims, where it would stop every trim. It returns the cursor's offset.
+func skipEvents(ctx context.Context, cluster *client.Client, from, end client.Offset) (client.Offset, error) {
+	cursor, err := cluster.GetCursor(ctx, workerName)
+	if err == nil && cursor.NextOffset != from {
+		return from, fmt.Errorf("%w: the cursor is at offset %d, expected %d", client.ErrVersionConflict, cursor.NextOffset, from)
+	} else if err == nil {
+		_, err = cluster.AdvanceCursor(ctx, cursor, end)
+	}
+	if err != nil {
+		log.Print("cannot save the cursor, which the next page repeats: ", err)
+		return from, nil
+	}
+	return end, nil
 }
 
 // decideClaim stores the decision, any refund and the cursor's move in one commit.
@@ -84,13 +130,16 @@ func decideClaim(ctx context.Context, cluster *client.Client, claim client.Recor
 		if len(claim.Key) > 0 { // A claim without a key is rejected.
 			payment, err = cluster.ReadLast(ctx, "payments", claim.Key)
 		}
-		if err != nil && !errors.Is(err, client.ErrNotFound) {
+		isTrimmed := errors.Is(err, client.ErrTrimmed)
+		if err != nil && !isTrimmed && !errors.Is(err, client.ErrNotFound) {
 			return err
 		} else if conflict != nil && payment.Version == conflictVersion {
 			return conflict // The payment has not changed, so somebody has moved the cursor.
 		}
 		events := []client.Event{{Topic: "claim-decisions", Key: claim.Key, Data: []byte("rejected")}}
-		if string(payment.Data) == "paid" {
+		if isTrimmed {
+			events[0].Data = []byte("escalated") // The log no longer shows whether the parcel was paid or refunded.
+		} else if string(payment.Data) == "paid" {
 			events[0].Data = []byte("accepted")
 			events = append(events, client.Event{Topic: "payments", Key: claim.Key, Version: payment.Version + 1, Data: []byte("refunded")})
 		}

@@ -42,7 +42,7 @@ func newCursorPruneCommand() *cobra.Command {
 				// On an idle log, the cursors of running readers are at every recent time.
 				parsed := kafkastate.ParseCursorName(cursor.Name)
 				isAtLogEnd := cursor.Lag == 0 && parsed.Topic == event.WholeLogTopic // omitCaughtUpGroups covers the partitions.
-				if cursor.HasConsumers || cursor.NextOffset > position || isAtLogEnd && arguments[0] != "end" {
+				if cursor.HasConsumers || cursor.NextOffset > position || (isAtLogEnd || cursor.MovesWithAppends) && arguments[0] != "end" {
 					isActiveGroup[parsed.Group] = true
 				}
 			}
@@ -150,13 +150,15 @@ func buildPartitionFilter(ctx context.Context, cluster *client.Client, topicName
 	return filter, nil
 }
 
-// hasTopicRecord reports whether the client's token can read a record that matches filter in [from, end).
+// hasTopicRecord reports whether the client's token can read a record that matches filter in [from, end), or a trim has removed one after from.
 func hasTopicRecord(ctx context.Context, cluster *client.Client, filter client.Filter, from, end client.Offset) (bool, error) {
 	for from < end {
 		page, err := cluster.Read(ctx, client.ReadRequest{From: from, Limit: 1, Filter: filter, Consistency: client.ConsistencyLeader})
 		switch {
 		case errors.Is(err, client.ErrForbidden):
 			return false, nil
+		case errors.Is(err, client.ErrTrimmed):
+			return true, nil
 		case err != nil || page.NextOffset <= from:
 			return false, err
 		case len(page.Records) > 0:

@@ -104,6 +104,10 @@ func newReadCommand() *cobra.Command {
 			if start.IsLast = *isLast; start.IsLast {
 				return printLastEvent(ctx, cluster, start, printer)
 			}
+			if start.Consistency == client.ConsistencyFollower && start.Filter.Topic != "" && start.Since.IsZero() && !command.Flags().Changed("from") {
+				status, _ := cluster.GetStatus(ctx, "") // Below the start, the read of a topic would need a leader. It reports an unreachable cluster.
+				start.From = status.StartOffset
+			}
 			err := printLog(ctx, cluster, start, printer)
 			for startsAtLogStart := !command.Flags().Changed("from"); startsAtLogStart && printer.nextOffset == 0; {
 				startOffset, isTrimmed := client.GetStartOffset(err)

@@ -27,11 +27,7 @@ func newTailCommand() *cobra.Command {
 				if err := checkCursorOutput(printer.output, *savesOnRead, printer.remainingCount); err != nil {
 					return err
 				}
-				if !command.Flags().Changed("from") {
-					status, _ := cluster.GetStatus(ctx, "") // The tail reports an unreachable cluster, and a start that is too low.
-					start.From = status.StartOffset
-				}
-				return printFromCursor(ctx, cluster, *cursorName, start, printer)
+				return printFromCursor(ctx, cluster, *cursorName, start, !command.Flags().Changed("from"), printer)
 			}
 			if start.Since.IsZero() && !command.Flags().Changed("from") {
 				start.From, err = findEndOffset(ctx, cluster)
@@ -48,6 +44,12 @@ func newTailCommand() *cobra.Command {
 func findEndOffset(ctx context.Context, cluster *client.Client) (client.Offset, error) {
 	endOffset, _, err := cluster.FindOffset(ctx, time.Unix(0, math.MaxInt64))
 	return endOffset, err
+}
+
+// findStartOffset returns the start of the log as the leader states it.
+func findStartOffset(ctx context.Context, cluster *client.Client) (client.Offset, error) {
+	startOffset, _, err := cluster.FindOffset(ctx, time.Unix(0, 0))
+	return startOffset, err
 }
 
 // ignoreAfterSignal returns nil once ctx has ended, because a signal is the usual way to end a tail.

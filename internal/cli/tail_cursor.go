@@ -16,8 +16,8 @@ import (
 
 // printFromCursor is printTail from the named cursor, which it creates at start if necessary, and
 // advances as events reach the output. It fails if another client changes the cursor.
-func printFromCursor(ctx context.Context, cluster *client.Client, name string, start client.ReadRequest, printer *recordPrinter) error {
-	cursor, err := openCursor(ctx, cluster, name, start)
+func printFromCursor(ctx context.Context, cluster *client.Client, name string, start client.ReadRequest, startsAtLogStart bool, printer *recordPrinter) error {
+	cursor, err := openCursor(ctx, cluster, name, start, startsAtLogStart)
 	if err != nil {
 		return ignoreAfterSignal(ctx, err)
 	}
@@ -54,7 +54,7 @@ func checkCursorOutput(output io.Writer, savesOnRead bool, limit uint64) error {
 	return nil
 }
 
-func openCursor(ctx context.Context, cluster *client.Client, name string, start client.ReadRequest) (client.Cursor, error) {
+func openCursor(ctx context.Context, cluster *client.Client, name string, start client.ReadRequest, startsAtLogStart bool) (client.Cursor, error) {
 	cursor, err := cluster.GetCursor(ctx, name)
 	if !errors.Is(err, client.ErrNotFound) {
 		return cursor, err
@@ -68,8 +68,23 @@ func openCursor(ctx context.Context, cluster *client.Client, name string, start 
 		if err != nil {
 			return cursor, err
 		}
+	} else if startsAtLogStart {
+		return createAtLogStart(ctx, cluster, cursor)
 	}
 	return cluster.AdvanceCursor(ctx, cursor, start.From)
+}
+
+// createAtLogStart also follows a trim between its search and the creation. A later one stops at the cursor.
+func createAtLogStart(ctx context.Context, cluster *client.Client, cursor client.Cursor) (client.Cursor, error) {
+	for {
+		startOffset, err := findStartOffset(ctx, cluster)
+		if err != nil || cursor.Version != 0 && startOffset <= cursor.NextOffset {
+			return cursor, err
+		}
+		if cursor, err = cluster.AdvanceCursor(ctx, cursor, startOffset); err != nil {
+			return cursor, err
+		}
+	}
 }
 
 // waitForCursorPosition returns the offset that separates the events before start.Since from the others, once the log has passed that time.

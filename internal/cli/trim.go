@@ -62,7 +62,7 @@ func formatTrimResult(result client.TrimResult) string {
 	}
 	return fmt.Sprintf(format, formatCount(int(result.EventCount), "event"), humanize.Bytes(uint64(result.ByteCount)), result.StartOffset) +
 		formatPassedCursors("These cursors lose unread events:", result.PassedCursors) +
-		formatPassedCursors("The trim stops at the first of these cursors. Delete them, or name them with --pass-cursor:", result.BlockingCursors)
+		formatPassedCursors("The trim stops at the first of these cursors. Move or delete them, or name them with --pass-cursor:", result.BlockingCursors)
 }
 
 func formatPassedCursors(heading string, cursors []client.PassedCursor) string {

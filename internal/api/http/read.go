@@ -37,6 +37,9 @@ func (h *handler) readPage(ctx context.Context, pages *readbudget.Reader, respon
 	}
 	defer context.AfterFunc(interruption, cancel)()
 	confirmEnd := h.newEndConfirmer(ctx, query, request)
+	if startsAtLogStart {
+		h.beginAtLogStart(&request)
+	}
 	page, err := pages.Read(ctx, request)
 	for startsAtLogStart && continueAtLogStart(&request, err) {
 		page, err = pages.Read(ctx, request)

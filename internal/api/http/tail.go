@@ -54,8 +54,12 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 		startsAtLogStart = startsAtLogStart && page.From == page.NextOffset
 		return writeTailPage(response, pages, page, encoding)
 	}
-	err = h.runTail(ctx, pages, read, deliver)
-	for first := read; startsAtLogStart && continueAtLogStart(&first, err); {
+	first := read
+	if startsAtLogStart {
+		h.beginAtLogStart(&first)
+	}
+	err = h.runTail(ctx, pages, first, deliver)
+	for startsAtLogStart && continueAtLogStart(&first, err) {
 		err = h.runTail(ctx, pages, first, deliver)
 	}
 	if err == nil {

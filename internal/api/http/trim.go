@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/read/readfilter"
 )
 
 const maxTrimBodyBytes = 60 << 10
@@ -30,6 +32,13 @@ func (h *handler) serveTrim(response http.ResponseWriter, request *http.Request,
 	})
 }
 
+// beginAtLogStart takes a read that names no offset. Below the start of the log, that of a topic would need a leader.
+func (h *handler) beginAtLogStart(read *service.ReadRequest) {
+	if read.Since.IsZero() && !read.IsLast {
+		read.From = h.backend.GetStartOffset()
+	}
+}
+
 // continueAtLogStart moves a read that names no offset to the start of the log, if err states a later one.
 func continueAtLogStart(read *service.ReadRequest, err error) (isMoved bool) {
 	startOffset, isTrimmed := service.GetStartOffset(err)
@@ -45,12 +54,11 @@ func (h *handler) checkTailStart(ctx context.Context, read service.ReadRequest) 
 	if read.From >= startOffset {
 		return nil
 	}
-	if read.Filter.HasTopic() {
-		ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
-		defer cancel()
-		if topic, err := h.backend.GetTopic(ctx, read.Filter.Topic); err == nil && topic.FirstOffset >= startOffset {
-			return nil
-		}
+	ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
+	defer cancel()
+	// The stream reports a transient error, after which a browser reconnects.
+	if _, err := readfilter.SkipTrimmedRange(ctx, h.backend.ReadSupport, read.Filter, read.From, problem.NewTrimmed(uint64(startOffset))); errors.Is(err, problem.Trimmed) {
+		return err
 	}
-	return problem.NewTrimmed(uint64(startOffset))
+	return nil
 }

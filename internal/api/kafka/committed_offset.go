@@ -11,6 +11,8 @@ import (
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // cursorClamper converts the cursors of one OffsetFetch, with one call to the leader for the ends of all its topics.
@@ -48,15 +50,19 @@ func (c cursorClamper) submitIdleCursors(grant *auth.Grant, topicName string, cu
 	}
 }
 
-// clampCursor returns an offset from the partition's earliest to its latest, from which the same records follow as from nextOffset.
+// clampCursor returns an offset from the partition's earliest to its latest, from which the same records follow as from stored.
 // sarama silently replaces any other offset with its default. Such a cursor comes from another API.
-func (c cursorClamper) clampCursor(ctx context.Context, topicName string, index int32, nextOffset event.Offset) (event.Offset, error) {
+// One that a trim has passed stays below the earliest, so that its consumer learns of the loss. Below feature level 5, that may be any.
+func (c cursorClamper) clampCursor(ctx context.Context, topicName string, index int32, stored service.Cursor) (event.Offset, error) {
 	topics, err := c.findTopics()
-	ends := topics[topicName]
+	ends, nextOffset := topics[topicName], stored.NextOffset
 	if err != nil || ends == nil || index < 0 || int(index) >= ends.topic.PartitionCount {
 		return nextOffset, err
 	}
 	known := ends.getKnownEnd(event.Partition(index))
+	if !stored.IsPassed && c.Store.GetFeatureLevel() >= wire.FeatureLevel5 {
+		nextOffset = max(nextOffset, ends.getStartOffset(event.Partition(index)))
+	}
 	if nextOffset <= known.offset {
 		return max(nextOffset, ends.topic.FirstOffset), nil
 	}

@@ -49,7 +49,11 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 		}
 		response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: results})
 	}
-	c.findEarliestOffsets(ctx, earliestResults)
+	findEarliestOffsets(ctx, &c.partitionEnds, earliestResults, func(result *offsetResult, earliest event.Offset, err error) {
+		if result.ErrorCode = received.reportError(readErrors, err); err == nil {
+			result.Offset = int64(earliest)
+		}
+	})
 	c.findLatestOffsets(ctx, received, latestResults)
 	var err error
 	deadline := time.Now().Add(maxSearchDuration)

@@ -28,7 +28,9 @@ type cursorChange struct {
 	service.CursorWrite
 	// removesOffset marks a commit of noCommittedOffset.
 	removesOffset bool
-	err           error
+	// rewound, unless nil, is a partition whose earliest offset is committed.
+	rewound *partition
+	err     error
 }
 
 // refusedCommit is the last member whose commit a connection has refused for good: a group never takes a member ID back.
@@ -62,19 +64,23 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 		c.refusedCommit.recordResult(sender, groupError)
 	}
 	filter := c.newPartitionFilter(received)
-	var changes, admitted []*cursorChange
+	var changes []*cursorChange
+	rewinds := map[partition]*cursorChange{}
 	for _, topic := range body.Topics {
 		for _, committed := range topic.Partitions {
 			change := cursorChange{err: groupError}
 			if groupError == nil {
 				change = c.convertCommit(ctx, received, filter, body.Group, topic.Topic, committed)
 			}
-			if changes = append(changes, &change); change.err == nil {
-				admitted = append(admitted, &change)
+			if changes = append(changes, &change); change.err == nil && change.rewound != nil {
+				rewinds[*change.rewound] = &change
 			}
 		}
 	}
-	c.commitChanges(ctx, received, sender, fence, admitted)
+	findEarliestOffsets(ctx, &c.partitionEnds, rewinds, func(change *cursorChange, earliest event.Offset, err error) {
+		change.NextOffset, change.err = earliest, err
+	})
+	c.commitChanges(ctx, received, sender, fence, slices.DeleteFunc(slices.Clone(changes), func(change *cursorChange) bool { return change.err != nil }))
 	response := kmsg.NewPtrOffsetCommitResponse()
 	for _, topic := range body.Topics {
 		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
@@ -99,7 +105,7 @@ func (c *connection) convertCommit(ctx context.Context, received *request, filte
 	// After a commit of -1 a client applies its reset policy, and kafkajs rewinds a group by committing -2.
 	// Any other negative offset converts to one beyond the end of the log, which is refused.
 	case committed.Offset == earliestTimestamp:
-		change.NextOffset = selected.topic.FirstOffset
+		change.NextOffset, change.rewound = selected.topic.FirstOffset, &selected
 	case committed.Offset == noCommittedOffset:
 		change.NextOffset, change.removesOffset = 0, true
 	}

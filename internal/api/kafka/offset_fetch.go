@@ -68,7 +68,7 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 			result := kmsg.OffsetFetchResponseTopicPartition{Partition: index, Offset: noCommittedOffset, LeaderEpoch: -1, Metadata: new(""), ErrorCode: errorCode}
 			position, exists := findCursor(cursors, kafkastate.FormatCursorName(groupName, topic.Topic, index))
 			if exists && errorCode == 0 {
-				if offset, err := clamper.clampCursor(ctx, topic.Topic, index, cursors[position].NextOffset); err == nil {
+				if offset, err := clamper.clampCursor(ctx, topic.Topic, index, cursors[position].Cursor); err == nil {
 					result.Offset, result.Metadata = int64(offset), &cursors[position].KafkaMetadata
 					committed = append(committed, uncountedCursor{cursors[position].Cursor, event.Partition(index)})
 				} else {

@@ -13,17 +13,15 @@ func (t *topicEnds) getStartOffset(index event.Partition) event.Offset {
 	return max(t.topic.FirstOffset, t.counted.Load().GetStartOffset(index))
 }
 
-// findEarliestOffsets fills in results. Without a leader they may be too low, which the Fetch that follows reports.
-func (s *server) findEarliestOffsets(ctx context.Context, results map[partition]*offsetResult) {
+// findEarliestOffsets calls visit with each partition's getStartOffset as the leader confirms it, or with the error that prevents that.
+func findEarliestOffsets[T any](ctx context.Context, ends *partitionEnds, targets map[partition]T, visit func(T, event.Offset, error)) {
 	topics := topicEndsSet{}
-	for selected := range results {
-		topics.addTopic(s.partitionEnds.getTopicEnds(selected.topic))
+	for selected := range targets {
+		topics.addTopic(ends.getTopicEnds(selected.topic))
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxEndConfirmationDuration)
-	defer cancel()
-	_ = s.partitionEnds.refreshEnds(ctx, topics)
-	for selected, result := range results {
-		result.Offset = int64(topics[selected.topic.Name].getStartOffset(selected.index))
+	err := ends.refreshEnds(ctx, topics)
+	for selected, target := range targets {
+		visit(target, topics[selected.topic.Name].getStartOffset(selected.index), err)
 	}
 }
 

@@ -3,6 +3,7 @@ package kafkaapi
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -57,9 +58,9 @@ func (t *timeSearch) inspectRecord(result *offsetResult, record *event.RecordVie
 // that starts there gets older records too, and misses none.
 // After an error, the next search for the same time continues where this one stopped.
 func (s *server) searchByTime(ctx context.Context, search *timeSearch, deadline time.Time) error {
-	from := s.loadTimeSearch(search)
-	if search.foundCount == len(search.results) {
-		return nil
+	from, err := s.loadTimeSearch(ctx, search)
+	if err != nil || search.foundCount == len(search.results) {
+		return err
 	}
 	query := service.ReadRequest{Since: time.UnixMilli(search.unixMilli).Add(-kafkarecord.MaxTimestampLead), Limit: searchGrowthFactor}
 	ctx, read, stop := s.startScan(ctx, s.Backend.Resources.ClientMemory)
@@ -96,18 +97,27 @@ func (s *server) searchByTime(ctx context.Context, search *timeSearch, deadline 
 	return err
 }
 
-// loadTimeSearch fills in the results that interrupted searches have found. No record before from matches for another partition.
-func (s *server) loadTimeSearch(search *timeSearch) (from event.Offset) {
+// loadTimeSearch fills in the results that interrupted searches have found, unless a trim has removed them since.
+// No record before from matches for another partition.
+func (s *server) loadTimeSearch(ctx context.Context, search *timeSearch) (from event.Offset, _ error) {
+	if slices.ContainsFunc(search.partitions, func(selected partition) bool {
+		return s.savedTimeSearches.Contains(timeSearchKey{selected, search.unixMilli})
+	}) {
+		// The leader states the start of the log with its end.
+		if _, err := s.fetchLogEnd(ctx); err != nil {
+			return 0, err
+		}
+	}
 	from = math.MaxInt64
 	for i, selected := range search.partitions {
 		progress, _ := s.savedTimeSearches.Get(timeSearchKey{selected, search.unixMilli})
-		if progress.isFound {
+		if progress.isFound && progress.offset >= s.Backend.GetStartOffset() {
 			search.results[i].Offset, search.results[i].Timestamp, search.foundCount = int64(progress.offset), progress.timestamp, search.foundCount+1
 		} else {
 			from = min(from, max(progress.offset, selected.topic.FirstOffset))
 		}
 	}
-	return from
+	return from, nil
 }
 
 func (s *server) saveTimeSearch(search *timeSearch, scanOffset event.Offset) {

@@ -20,6 +20,10 @@ type Cursor struct {
 	HasNoKafkaOffset bool `json:"has_no_kafka_offset,omitempty"`
 	// KafkaMetadata came with the last Kafka commit. Only the Kafka API has it.
 	KafkaMetadata string `json:"-"`
+	// IsPassed means that a trim which named the cursor has removed events that it had not read, and that it has not been saved since.
+	IsPassed bool `json:"-"`
+	// IsMovedByAppend means that an append's event.CursorMove has set NextOffset. Both fields need feature level 5.
+	IsMovedByAppend bool `json:"-"`
 }
 
 // CursorStatus is a Cursor with the number of events from it to the end of the log, or to that of its Kafka partition.
@@ -28,6 +32,8 @@ type CursorStatus struct {
 	Lag uint64 `json:"lag"`
 	// HasConsumers means that the cursor's Kafka group has consumers. Only ListCursors sets it.
 	HasConsumers bool `json:"has_consumers,omitempty"`
+	// MovesWithAppends publishes IsMovedByAppend.
+	MovesWithAppends bool `json:"moves_with_appends,omitempty"`
 }
 
 // CursorWrite saves or deletes a cursor.

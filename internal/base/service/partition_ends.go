@@ -2,16 +2,17 @@ package service
 
 import (
 	"context"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 )
 
-// PartitionEnd describes a partition's events from TopicEnds.CountedFrom on. It is zero if there are none.
+// PartitionEnd describes a partition's events from TopicEnds.CountedFrom on. EventCount and EndOffset are zero if there are none.
 type PartitionEnd struct {
 	EventCount uint64
 	// EndOffset is the offset after the last of them.
 	EndOffset event.Offset
-	// StartOffset exceeds the offsets of those that a trim has removed. It is at most EndOffset and the start of the log.
+	// StartOffset exceeds the offsets of those that a trim has removed. It is at most the start of the log.
 	StartOffset event.Offset
 }
 
@@ -20,8 +21,10 @@ type TopicEnds struct {
 	LogStart, LogEnd event.Offset
 	// CountedFrom never falls. It is 0 if all events of the topic are counted, and LogEnd below feature level 4.
 	CountedFrom event.Offset
-	// Partitions is empty if no event is counted, and otherwise has all partitions.
+	// Partitions has all partitions, or none if all are zero.
 	Partitions []PartitionEnd
+	// HasStatedStarts means that each StartOffset also covers the events before CountedFrom. It needs feature level 5.
+	HasStatedStarts bool
 }
 
 // GetPartition takes an index that the topic has.
@@ -34,7 +37,20 @@ func (t TopicEnds) GetPartition(index event.Partition) PartitionEnd {
 
 // GetStartOffset returns the lowest offset from which no trim can have removed an event of the partition.
 func (t TopicEnds) GetStartOffset(index event.Partition) event.Offset {
+	if t.HasStatedStarts {
+		return t.GetPartition(index).StartOffset
+	}
 	return max(t.GetPartition(index).StartOffset, min(t.CountedFrom, t.LogStart))
+}
+
+// GetFilterStart is the highest GetStartOffset among the partitions that may have events of selected, which is zero for all.
+func (t TopicEnds) GetFilterStart(selected event.PartitionSet) (startOffset event.Offset) {
+	for index := range event.Partition(max(len(t.Partitions), 1)) {
+		if selected.Count == 0 || selected.Count != len(t.Partitions) || slices.Contains(selected.Indexes, index) {
+			startOffset = max(startOffset, t.GetStartOffset(index))
+		}
+	}
+	return startOffset
 }
 
 // PartitionEndFinder reads the ends of partitions from the replicated state.

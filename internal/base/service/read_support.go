@@ -20,6 +20,8 @@ type ReadSupport struct {
 	KeyIndex KeyIndex
 	// Topics is nil if reads of a topic must scan the log before its first event too.
 	Topics TopicRegistry
+	// PartitionEnds, which needs Topics, is nil if every read below the start of the log fails.
+	PartitionEnds PartitionEndFinder
 	// Versions is nil if a read of a key's newest event must search all its events, even in a versioned topic.
 	Versions ConditionStore
 	// AdvanceLogTime, unless nil, commits a batch without events, which gives an idle log a current timestamp.

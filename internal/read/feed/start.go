@@ -40,8 +40,8 @@ func (l *Log) observeTrimRecords(batches []event.Batch) {
 			if record.Key != logstate.TrimKey {
 				continue
 			}
-			if last, _, err := logstate.DecodeTrim(record.Value); err == nil {
-				l.proposedTrim.Store(&proposedTrim{startOffset: last.EndOffset, arrivalTime: time.Now()})
+			if trim, err := logstate.DecodeTrimRecord(record.Value); err == nil {
+				l.proposedTrim.Store(&proposedTrim{startOffset: trim.Last.EndOffset, arrivalTime: time.Now()})
 			}
 		}
 	}

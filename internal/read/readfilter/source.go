@@ -25,7 +25,7 @@ func NewSource(log service.Reader, support *service.ReadSupport, memory *budget.
 		source = &keyedReader{log: source, index: support.KeyIndex, slowKeys: &support.SlowKeys, memory: memory, key: request.Filter.Key, mergedGapEvents: minMergedGapEvents, parallelSpanCount: maxParallelSpans}
 	}
 	if request.Filter.HasTopic() && support.Topics != nil {
-		source = &topicStartReader{source: source, topics: support.Topics, name: request.Filter.Topic}
+		source = &topicStartReader{source: source, support: support, filter: request.Filter}
 	}
 	if !request.Until.IsZero() {
 		source = untilReader{source: source, log: log, until: request.Until, advanceLogTime: support.AdvanceLogTime}

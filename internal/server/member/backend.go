@@ -38,7 +38,7 @@ func (h *Host) newBackend(role Role) (_ service.Backend, runQuotas func(context.
 	cursors := cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.CursorStore = cursor.PartitionLagStore{Store: cursors, Ends: backend.PartitionEndFinder}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
-	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, Topics: backend.TopicRegistry, Versions: backend.ConditionStore}
+	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, Topics: backend.TopicRegistry, PartitionEnds: backend.PartitionEndFinder, Versions: backend.ConditionStore}
 	backend.ReadSupport.AdvanceLogTime = (&logstate.TimeAdvancer{State: h.State}).AdvanceLogTime
 	backend.Authenticator = h.Identity.Authenticator
 	backend.HTTPConnections, backend.KafkaConnections = h.clientCounters.http, h.clientCounters.kafka

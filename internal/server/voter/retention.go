@@ -78,11 +78,11 @@ func (t *tieredLog) advanceLedger(ctx context.Context, ledger trimplan.Ledger, v
 		}
 	}
 	if trimTime := advanced.GetTrimTime(input); trimTime > 0 {
-		switch result, err := t.TrimLog(ctx, service.TrimRequest{BeforeTime: trimTime.Time()}); {
+		switch result, err := t.trimLog(ctx, service.TrimRequest{BeforeTime: trimTime.Time()}, false); {
 		case err != nil:
 			warning = new(fmt.Sprintf("the retention cannot trim the log, and retries: %v", err))
 		case len(result.BlockingCursors) > 0:
-			warning = new(fmt.Sprintf("the retention stops at cursor %q, which has not read offset %d; run its reader, or delete it with `quorlog cursors delete`",
+			warning = new(fmt.Sprintf("the retention stops at cursor %q, which has not read offset %d; run its reader, move or delete the cursor with `quorlog cursors`, or pass it with `quorlog trim --pass-cursor`",
 				result.BlockingCursors[0].Name, result.BlockingCursors[0].NextOffset))
 		}
 	}

@@ -3,7 +3,6 @@ package voter
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
@@ -18,18 +17,20 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
-// maxReportedCursors bounds each list of a service.TrimResult.
-const maxReportedCursors = 1000
-
 // TrimLog implements service.Trimmer. This voter only proposes the trim, and logstate.Machine decides it.
 func (t *tieredLog) TrimLog(ctx context.Context, request service.TrimRequest) (service.TrimResult, error) {
+	return t.trimLog(ctx, request, true)
+}
+
+// trimLog takes false for a retention, which a running Kafka group without any commit would stop for ever: it may keep its position elsewhere.
+func (t *tieredLog) trimLog(ctx context.Context, request service.TrimRequest, protectsAllGroups bool) (service.TrimResult, error) {
 	if err := t.validateTrim(ctx, request); err != nil {
 		return service.TrimResult{}, err
 	}
 	for {
-		last, result, err := t.planTrim(ctx, request)
+		record, result, err := t.planTrim(ctx, request, protectsAllGroups)
 		if err == nil && result.EventCount > 0 && !request.IsDryRun {
-			_, err = t.WriteState(ctx, service.StateWrite{Key: logstate.TrimKey, Value: logstate.EncodeTrim(last, request.PassCursors)})
+			_, err = t.WriteState(ctx, service.StateWrite{Key: logstate.TrimKey, Value: record.Encode()})
 		}
 		// A cursor or the start has moved since the plan.
 		if errors.Is(err, problem.VersionConflict) || errors.Is(err, problem.Trimmed) {
@@ -62,54 +63,6 @@ func (t *tieredLog) validateTrim(ctx context.Context, request service.TrimReques
 		return err
 	}
 	return auth.GetGrant(ctx).RequireLease()
-}
-
-// planTrim returns the last batch to remove, if the result has events.
-func (t *tieredLog) planTrim(ctx context.Context, request service.TrimRequest) (last event.LogPosition, result service.TrimResult, err error) {
-	commit, err := t.host.Uplink.ConfirmCommit(ctx)
-	if err != nil {
-		return last, result, err
-	}
-	offset, err := t.resolveTrimOffset(ctx, request, commit)
-	if err != nil {
-		return last, result, err
-	}
-	var previousOffset event.Offset
-	var passed []service.PassedCursor
-	if t.consensus.state.WaitUntil(ctx, func(machine *logstate.Machine) (isCurrent bool) {
-		if isCurrent = machine.LogPosition().Index >= commit.Index; isCurrent {
-			previousOffset, passed = machine.GetTrim().Last.EndOffset, machine.ListPassedCursors(offset)
-		}
-		return isCurrent
-	}) != nil {
-		return last, result, problem.Errorf(problem.Lagging, "this voter has not reached batch %d; retry, or use another voter", commit.Index)
-	}
-
-	isNamed := func(cursor service.PassedCursor) bool {
-		return logstate.IsCursorNamed(cursor.Name, request.PassCursors)
-	}
-	result = service.TrimResult{StartOffset: previousOffset, IsDryRun: request.IsDryRun, BlockingCursors: selectCursors(passed, isNamed)}
-	if len(result.BlockingCursors) > 0 {
-		offset = result.BlockingCursors[0].NextOffset
-	}
-	if offset > previousOffset {
-		if last, err = t.findLastBatchBefore(ctx, offset, previousOffset); err != nil {
-			return last, result, err
-		}
-		result.StartOffset = max(last.EndOffset, previousOffset)
-	}
-	result.EventCount = uint64(result.StartOffset - previousOffset)
-	result.PassedCursors = selectCursors(passed, func(cursor service.PassedCursor) bool {
-		return cursor.NextOffset >= result.StartOffset || result.EventCount == 0
-	})
-	result.ByteCount = t.estimateTrimmedBytes(ctx, previousOffset, result.StartOffset)
-	return last, result, nil
-}
-
-// selectCursors never returns nil.
-func selectCursors(cursors []service.PassedCursor, isOmitted func(service.PassedCursor) bool) []service.PassedCursor {
-	selected := slices.DeleteFunc(append([]service.PassedCursor{}, cursors...), isOmitted)
-	return selected[:min(len(selected), maxReportedCursors)]
 }
 
 // resolveTrimOffset returns an offset of at most commit.EndOffset.

@@ -155,7 +155,7 @@ func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (
 		isOwnerChange := current.NextOffset == write.NextOffset && (written.Owner != current.Owner || write.ExpectedVersion != nil)
 		written.HasNoKafkaOffset = write.RemovesKafkaOffset || current.HasNoKafkaOffset && isOwnerChange
 		if isOwnerChange && !write.RemovesKafkaOffset {
-			written.KafkaMetadata = current.KafkaMetadata
+			written.KafkaMetadata, written.IsPassed, written.IsMovedByAppend = current.KafkaMetadata, current.IsPassed, current.IsMovedByAppend
 		}
 	}
 	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence}
@@ -202,7 +202,8 @@ func DescribeEntries(entries []service.StateEntry, logPosition event.LogPosition
 	statuses := make([]service.CursorStatus, 0, len(entries))
 	for _, entry := range entries {
 		if decoded, err := decodeCursor(entry); err == nil {
-			statuses = append(statuses, service.CursorStatus{Cursor: decoded, Lag: uint64(logPosition.EndOffset - min(decoded.NextOffset, logPosition.EndOffset))})
+			lag := uint64(logPosition.EndOffset - min(decoded.NextOffset, logPosition.EndOffset))
+			statuses = append(statuses, service.CursorStatus{Cursor: decoded, Lag: lag, MovesWithAppends: decoded.IsMovedByAppend})
 		}
 	}
 	return statuses

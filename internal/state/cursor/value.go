@@ -10,7 +10,9 @@ import (
 
 // encodeValue returns the value of the key logstate.CursorPrefix + name. KafkaMetadata is its attachment.
 func encodeValue(stored service.Cursor) []byte {
-	value := logstate.CursorValue{NextOffset: stored.NextOffset, Owner: stored.Owner, HasNoKafkaOffset: stored.HasNoKafkaOffset}
+	value := logstate.CursorValue{
+		NextOffset: stored.NextOffset, Owner: stored.Owner, HasNoKafkaOffset: stored.HasNoKafkaOffset, IsPassed: stored.IsPassed, IsMovedByAppend: stored.IsMovedByAppend,
+	}
 	return logstate.Attach(value.Encode(), []byte(stored.KafkaMetadata))
 }
 
@@ -23,5 +25,6 @@ func decodeCursor(entry service.StateEntry) (service.Cursor, error) {
 	}
 	return service.Cursor{
 		Name: name, NextOffset: value.NextOffset, Version: entry.Version, Owner: value.Owner, HasNoKafkaOffset: value.HasNoKafkaOffset, KafkaMetadata: string(attachment),
+		IsPassed: value.IsPassed, IsMovedByAppend: value.IsMovedByAppend,
 	}, nil
 }

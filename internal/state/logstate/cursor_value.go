@@ -13,16 +13,24 @@ const (
 	resetValueVersion   = 3
 )
 
+// These flags need feature level 5. They share the byte of the version, so setting one cannot exceed a quota.
+const (
+	passedFlag        = 0x10
+	movedByAppendFlag = 0x20
+)
+
 // CursorValue has the fields of service.Cursor that the value of a key under CursorPrefix holds, without its attachment.
 type CursorValue struct {
 	NextOffset       event.Offset
 	Owner            string
 	HasNoKafkaOffset bool
+	IsPassed         bool
+	IsMovedByAppend  bool
 }
 
 // Encode returns:
 //
-//	version u8 | next offset uvarint | [owner bytes]
+//	version and flags u8 | next offset uvarint | [owner bytes]
 func (v CursorValue) Encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{unownedValueVersion}}
 	encoder.PutUvarint(uint64(v.NextOffset))
@@ -33,17 +41,24 @@ func (v CursorValue) Encode() []byte {
 		encoder.Buffer[0] = ownedValueVersion
 		encoder.PutString(v.Owner)
 	}
+	if v.IsPassed {
+		encoder.Buffer[0] |= passedFlag
+	}
+	if v.IsMovedByAppend {
+		encoder.Buffer[0] |= movedByAppendFlag
+	}
 	return encoder.Buffer
 }
 
 // DecodeCursorValue reads what CursorValue.Encode wrote.
 func DecodeCursorValue(value []byte) (CursorValue, error) {
 	decoder := wire.NewDecoder(value)
-	version := decoder.ReadUint8()
+	header := decoder.ReadUint8()
+	version := header &^ (passedFlag | movedByAppendFlag)
 	if version != unownedValueVersion && version != ownedValueVersion {
 		decoder.CheckVersion("cursor", uint32(version), resetValueVersion)
 	}
-	decoded := CursorValue{NextOffset: event.Offset(decoder.ReadUvarint())}
+	decoded := CursorValue{NextOffset: event.Offset(decoder.ReadUvarint()), IsPassed: header&passedFlag != 0, IsMovedByAppend: header&movedByAppendFlag != 0}
 	switch version {
 	case resetValueVersion:
 		decoded.Owner, decoded.HasNoKafkaOffset = decoder.ReadString(), true

@@ -46,7 +46,7 @@ func (m *Machine) applyStateChanges(versions []event.VersionChange, moves []even
 	for _, move := range moves {
 		// The quota of existing cursors has room for the longest offset, so this cannot fail.
 		if entry, exists := m.entries[CursorPrefix+move.Name]; exists {
-			moved := CursorValue{NextOffset: move.To, Owner: decodeCursorValue(entry).Owner}
+			moved := CursorValue{NextOffset: move.To, Owner: decodeCursorValue(entry).Owner, IsMovedByAppend: m.featureLevel >= wire.FeatureLevel5}
 			m.storeEntry(service.StateEntry{Key: entry.Key, Value: moved.Encode(), Version: m.logPosition.Index}, false)
 		}
 	}

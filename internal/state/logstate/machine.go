@@ -121,6 +121,9 @@ func (m *Machine) Apply(batch event.Batch) error {
 			m.unregisteredTopics.addAllNames()
 		}
 	}
+	if previousLevel < wire.FeatureLevel5 && m.featureLevel >= wire.FeatureLevel5 {
+		m.markCursorsOfLevel4Trim()
+	}
 	m.registerTopics(batch)
 	m.countEvents(batch)
 	m.applyStateChanges(versionChanges, cursorMoves)

@@ -60,6 +60,9 @@ func (f EndFinder) callLeader(ctx context.Context, names []string) (results []se
 		results = append(results, decodeTopicEnds(decoder, logEnd))
 		results[i].LogStart = logStart
 	}
+	for i := 0; i < len(results) && decoder.Len() > 0; i++ {
+		results[i].HasStatedStarts = decoder.ReadBool()
+	}
 	return results, decoder.Finish()
 }
 
@@ -82,6 +85,9 @@ func (s Server) servePartitionEnds(ctx context.Context, decoder *wire.Decoder) (
 		reply.PutUvarint(uint64(machine.trim.Last.EndOffset))
 		for _, name := range names {
 			encodeTopicEnds(&reply, machine.GetTopicEnds(name))
+		}
+		for i := 0; i < len(names) && machine.featureLevel >= wire.FeatureLevel5; i++ {
+			reply.PutBool(machine.GetTopicEnds(names[i]).HasStatedStarts)
 		}
 		return reply.Buffer
 	})

@@ -15,10 +15,16 @@ type topicEnds struct {
 	partitionCount int
 	countedFrom    event.Offset
 	partitions     []service.PartitionEnd
+	// hasStatedStarts is set by a trim from feature level 5.
+	hasStatedStarts bool
+	// gaps is nil, or has those of each partition, longest first.
+	gaps [][]partitionGap
 }
 
 // restartCount follows events of which no summary has the partitions. All of those precede offset.
-func (t *topicEnds) restartCount(offset event.Offset) { t.countedFrom, t.partitions = offset, nil }
+func (t *topicEnds) restartCount(offset event.Offset) {
+	t.countedFrom, t.partitions, t.hasStatedStarts, t.gaps = offset, nil, false, nil
+}
 
 // startCounting follows the registration of the topic with key, or the rise to feature level 4.
 func (m *Machine) startCounting(key string, countedFrom event.Offset) {
@@ -59,6 +65,9 @@ func (m *Machine) countEvents(batch event.Batch) {
 			// The leader had a checkpoint of another history, and had not yet compared it with its log.
 			ends.restartCount(batch.EndOffset())
 		default:
+			if m.featureLevel >= wire.FeatureLevel5 {
+				ends.addGaps(summary.Tallies, batch.FirstOffset())
+			}
 			ends.addTallies(summary.Tallies, batch.FirstOffset())
 		}
 	}
@@ -94,7 +103,9 @@ func (m *Machine) restartCounts(batch event.Batch) {
 func (m *Machine) GetTopicEnds(name string) service.TopicEnds {
 	result := service.TopicEnds{LogStart: m.trim.Last.EndOffset, LogEnd: m.logPosition.EndOffset, CountedFrom: m.logPosition.EndOffset}
 	if ends := m.topicEnds[name]; ends != nil {
-		result.CountedFrom, result.Partitions = ends.countedFrom, ends.partitions
+		result.CountedFrom, result.Partitions, result.HasStatedStarts = ends.countedFrom, ends.partitions, ends.hasStatedStarts
+	} else {
+		result.HasStatedStarts = m.featureLevel >= wire.FeatureLevel5 && m.isUnusedTopic(name)
 	}
 	return result
 }
@@ -123,9 +134,13 @@ func decodeTopicEnds(decoder *wire.Decoder, logEnd event.Offset) service.TopicEn
 }
 
 // encodeAllTopicEnds writes the ends of each registered topic, sorted by name, and nothing below feature level 4.
+// From level 5, a bool with HasStatedStarts and the gaps follow each.
 func (m *Machine) encodeAllTopicEnds(encoder *wire.Encoder) {
 	for _, name := range slices.Sorted(maps.Keys(m.topicEnds)) {
-		encodeTopicEnds(encoder, m.GetTopicEnds(name))
+		if encodeTopicEnds(encoder, m.GetTopicEnds(name)); m.featureLevel >= wire.FeatureLevel5 {
+			encoder.PutBool(m.topicEnds[name].hasStatedStarts)
+			m.topicEnds[name].encodeGaps(encoder)
+		}
 	}
 }
 
@@ -138,5 +153,9 @@ func (m *Machine) decodeAllTopicEnds(decoder *wire.Decoder) {
 			decoder.Failf("topic %q has the ends of %d partitions, expected %d", name, count, ends.partitionCount)
 		}
 		ends.countedFrom, ends.partitions = decoded.CountedFrom, decoded.Partitions
+		if m.featureLevel >= wire.FeatureLevel5 {
+			ends.hasStatedStarts = decoder.ReadBool()
+			ends.decodeGaps(decoder)
+		}
 	}
 }

@@ -27,6 +27,7 @@ import (
 //	                                        up to snapshotPartBytes of that snapshot (feature level 4)
 //	operationFindPartitionEnds u8 | topic bytes...
 //	                                        log end uvarint | log start uvarint | topic ends... (wire version 4)
+//	                                        | has stated starts bool... (feature level 5)
 //	operationReserve u8 | key bytes | nonce u64 | duration ns uvarint
 //	                                        empty (feature level 4)
 //	operationGetKeyVersion u8 | topic bytes | key bytes

@@ -44,7 +44,7 @@ func TestTrimStopsOnlyAtCursorsThatWouldLoseEvents(t *testing.T) {
 		m.commitRecords(nil, m.newRecord(CursorPrefix+name, []byte{1, nextOffset}))
 	}
 	expected := []service.PassedCursor{{Name: "other@late:0"}, {Name: "report", NextOffset: 1}, {Name: "group@busy:0", NextOffset: 3}}
-	if actual := m.ListPassedCursors(last.EndOffset); !slices.Equal(actual, expected) {
+	if actual := m.ListPassedCursors(TrimRecord{Last: last}); !slices.Equal(actual, expected) {
 		t.Fatalf("the trim would pass %+v, expected %+v", actual, expected)
 	}
 	m.commitTrim(problem.VersionConflict, last, "report", "other")
@@ -56,7 +56,7 @@ func TestTrimStopsOnlyAtCursorsThatWouldLoseEvents(t *testing.T) {
 		t.Errorf("the idle partition starts at offset %d, expected 2", actual)
 	}
 	expected = []service.PassedCursor{{Name: "group@idle:0", NextOffset: 2}, {Name: "done", NextOffset: 5}}
-	if actual := m.ListPassedCursors(last.EndOffset); !slices.Equal(actual, expected) {
+	if actual := m.ListPassedCursors(TrimRecord{Last: last}); !slices.Equal(actual, expected) {
 		t.Errorf("the next trim would pass %+v, expected %+v", actual, expected)
 	}
 }

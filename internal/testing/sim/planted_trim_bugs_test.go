@@ -8,7 +8,7 @@ import (
 
 // plantedTrimBugs must each fail TestTrimsKeepWhatEveryLiveClusterNeeds.
 var plantedTrimBugs = []plantedBug{
-	{"trim-passes-a-cursor", "state/logstate/trim.go", "return !IsCursorNamed(passed.Name, namedCursors)", "return IsCursorNamed(passed.Name, namedCursors)"},
+	{"trim-passes-a-cursor", "state/logstate/trim.go", "return !IsCursorNamed(passed.Name, record.NamedCursors)", "return IsCursorNamed(passed.Name, record.NamedCursors)"},
 	{"late-trim-lowers-the-start", "state/logstate/trim.go", "!isAdvance || ", "!isAdvance && false || "},
 	{"deletion-needs-no-grace-period", "archive/trimplan/ledger.go", "l.Pending[0].Age >= input.GracePeriod && ", ""},
 	{"deletion-needs-no-checkpoint", "archive/trimplan/ledger.go", " && l.Pending[0].RecordIndex <= input.CheckpointIndex", ""},
@@ -21,6 +21,12 @@ var plantedTrimBugs = []plantedBug{
 	{"deletion-takes-the-boundary-object", "archive/trimplan/deletion.go", "endIndex <= d.Limit", "endIndex <= d.Limit+1"},
 }
 
+// plantedReaderBugs must each fail TestTrimsOfLevel5KnowWhatEachReaderLoses.
+var plantedReaderBugs = []plantedBug{
+	{"cursor-below-the-start-is-passed", "state/logstate/trim_cursors.go", "!value.IsPassed && change.isLossAt", "value.NextOffset >= change.previous && change.isLossAt"},
+	{"partition-without-commit-has-no-reader", "state/logstate/trim_cursors.go", "!exists || value.HasNoKafkaOffset", "exists && value.HasNoKafkaOffset"},
+}
+
 func checkPlantedTrimBugs(t *testing.T) {
 	requireFailure := func(bug plantedBug, packageName, testName string) {
 		runWithMutant(t, bug, packageName, func(t *testing.T, binaryPath string) {
@@ -31,6 +37,9 @@ func checkPlantedTrimBugs(t *testing.T) {
 	}
 	for _, bug := range plantedTrimBugs {
 		requireFailure(bug, "sim", "TestTrimsKeepWhatEveryLiveClusterNeeds")
+	}
+	for _, bug := range plantedReaderBugs {
+		requireFailure(bug, "../state/logstate", "TestTrimsOfLevel5KnowWhatEachReaderLoses")
 	}
 	resumed := plantedBug{"resumed-cluster-is-retired", "archive/survey.go", " && !slices.Contains(manifest.OverriddenSuccessors, path.Base(key))", ""}
 	requireFailure(resumed, "../"+path.Dir(resumed.file), "TestOnlyRetiredClustersKeepNoObjectAlive")

@@ -2,8 +2,12 @@ package kafkagroup
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kbin"
+
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // This file reads what groups of ConsumerProtocolType exchange. Unlike kmsg, it allocates nothing for an array's stated length.
@@ -18,6 +22,24 @@ const maxComparedCount = 1 << 17
 type topicPartition struct {
 	topic string
 	index int32
+}
+
+// ListSubscribedTopics returns the topics that the consumers of a stored group read, sorted by name.
+func ListSubscribedTopics(stored service.StateEntry) ([]string, error) {
+	entry, membership, err := kafkastate.DecodeGroup(stored)
+	if err != nil || entry.ProtocolType != ConsumerProtocolType {
+		return nil, err
+	}
+	topics := map[string]bool{}
+	for _, member := range membership.Members {
+		for _, protocol := range member.Protocols {
+			reader := &kbin.Reader{Src: protocol.Subscription}
+			if reader.Int16(); len(topics) < maxComparedCount {
+				maps.Copy(topics, readTopics(reader))
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(topics)), nil
 }
 
 // keepsAssignment is false if a restarted consumer has other topics than its predecessor. It is also false

@@ -1,11 +1,11 @@
 package kafkastate
 
 import (
-	"fmt"
 	"regexp"
 	"strconv"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
 // A topic's name contains neither separator.
@@ -16,10 +16,7 @@ var partitionCursorName = regexp.MustCompile(`^(.+)@([^@:]+):(0|[1-9][0-9]{0,8})
 //	GROUP                  for the topic events
 //	GROUP@TOPIC:PARTITION  for any other
 func FormatCursorName(group, topic string, partition int32) string {
-	if topic == event.WholeLogTopic && partition == 0 {
-		return group
-	}
-	return fmt.Sprintf("%s@%s:%d", group, topic, partition)
+	return logstate.FormatCursorName(group, topic, partition)
 }
 
 // CursorKey holds the arguments of FormatCursorName.

@@ -39,10 +39,15 @@ func (s Store) GetGroupEntry(ctx context.Context, groupName string) (GroupEntry,
 // GetGroup needs wire.FeatureLevel4. It returns problem.NotFound if the group has no entry.
 func (s Store) GetGroup(ctx context.Context, groupName string) (entry GroupEntry, membership Membership, err error) {
 	stored, err := s.State.GetWholeEntry(ctx, groupPrefix+groupName)
-	if err == nil {
-		entry, err = decodeGroupEntry(stored)
+	if err != nil {
+		return entry, membership, err
 	}
-	if err == nil && entry.HasMembership {
+	return DecodeGroup(stored)
+}
+
+// DecodeGroup converts an entry under logstate.KafkaGroupPrefix, with its attachment.
+func DecodeGroup(stored service.StateEntry) (entry GroupEntry, membership Membership, err error) {
+	if entry, err = decodeGroupEntry(stored); err == nil && entry.HasMembership {
 		_, attachment := logstate.Detach(stored.Value)
 		membership, err = decodeMembership(attachment)
 	}
