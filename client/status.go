@@ -47,6 +47,8 @@ type Status struct {
 	IsCommitStalled bool `json:"commit_stalled,omitempty"`
 	// IsLinkCongested is true while the leader's link is too small for a copy of the log to each voter.
 	IsLinkCongested bool `json:"link_congested,omitempty"`
+	// IsSuperseded is true while the cluster refuses every write, because another one has replaced it.
+	IsSuperseded bool `json:"superseded,omitempty"`
 	// CommitBlockers is set on the leader while IsCommitStalled is.
 	CommitBlockers []service.CommitBlocker `json:"commit_blockers,omitempty"`
 	// SlowVoters is set on voters. It lists those that a majority now measures as slower than another voter.

@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: No majority of the voters can store appends, so they are refused. Run `quorlog status`.
           runbook: docs/alerts.md#quorlogcommitsstalled
+      - alert: QuorlogSuperseded
+        expr: quorlog_superseded == 1 and quorlog_is_leader == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Another cluster has superseded this one, so it refuses every write. Run `quorlog status`.
+          runbook: docs/alerts.md#quorlogsuperseded
       - alert: QuorlogVoterDown
         expr: min(sum by (instance) (quorlog_members{role="voter", state!="alive"})) > 0
         for: 2m

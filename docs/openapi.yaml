@@ -709,6 +709,7 @@ components:
         has_quorum: {type: boolean}
         commit_stalled: {type: boolean}
         link_congested: {type: boolean}
+        superseded: {type: boolean}
         commit_blockers: {type: array, items: {$ref: "#/components/schemas/CommitBlocker"}}
         slow_voters: {type: array, items: {$ref: "#/components/schemas/SlowVoter"}}
         transfer_hold_down_seconds: {type: integer, format: int64}
@@ -754,6 +755,7 @@ components:
         cluster_id: {type: string}
         end_offset: {type: integer}
         last_index: {type: integer}
+        commit_end_offset: {type: integer}
         purpose: {type: string}
         voters: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
     VoterAssignment:

@@ -37,6 +37,8 @@ type Voter interface {
 
 	// GetBase describes the log before the first batch on the disk.
 	GetBase() event.LogPosition
+	// FindStoredPosition describes the log on the disk through index, which may be uncommitted.
+	FindStoredPosition(index event.Index) (_ event.LogPosition, isStored bool)
 	GetFreeBytes() int64
 	// SelectPrefix returns the last batch that the disk can do without, which is at most
 	// archivedIndex. It ends a segment.
@@ -106,7 +108,7 @@ func NewArchiver(config Config) *Archiver {
 		clientReader: NewReader(config.Store, readTimeout), derivedReader: newRangeReader(config.Store, readTimeout),
 	}
 	a.readAhead = newReadAhead(a.clientReader, cmp.Or(config.ReadAheadBytes, defaultReadAheadBytes))
-	a.successors = &SuccessorTracker{store: config.Store, voter: config.Voter, logger: config.Logger}
+	a.successors = NewSuccessorTracker(config.Store, config.Voter, config.Logger)
 	a.repairer = &repairer{voter: config.Voter, reader: a.reader, newWriter: a.newWriter, logger: config.Logger}
 	a.oldestPending.Store(&event.LogPosition{})
 	return a
@@ -121,7 +123,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 	group.Go(func() { a.runUploads(ctx) })
 	group.Go(func() { a.runManifestUpdates(ctx) })
 	group.Go(func() { a.successors.runSearch(ctx, a.config.getManifestInterval()) })
-	group.Go(func() { a.successors.runRecording(ctx) })
+	group.Go(func() { a.successors.RunRecording(ctx) })
 	group.Go(func() { a.runDeletions(ctx) })
 	group.Go(func() { newScrubber(a).run(ctx) })
 	group.Go(func() {

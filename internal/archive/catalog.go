@@ -36,9 +36,11 @@ type Reference struct {
 	IndexHash  uint64
 }
 
+const objectsPerDirectory = 1000
+
 // GetKey returns a key that only equal objects share, so no upload can overwrite other contents.
 func (r Reference) GetKey() string {
-	return fmt.Sprintf("%s/objects/%06d/%09d-%d-%016x", r.ClusterID, r.Number/1000, r.Number, r.End.Index, r.IndexHash)
+	return fmt.Sprintf("%s/objects/%06d/%09d-%d-%016x", r.ClusterID, r.Number/objectsPerDirectory, r.Number, r.End.Index, r.IndexHash)
 }
 
 // Catalog is the top of a skip list of all objects: the last 16, the last 16 whose numbers are

@@ -76,11 +76,11 @@ func (a *Archiver) isExpired(position feedplan.Position) bool {
 // IsRehearsal reports whether the cluster with this replicated state was restored or forked with --rehearsal.
 // A fork counts as its parent until it has committed its own lineage.
 func IsRehearsal(listState func(prefix string) []service.StateEntry) bool {
-	entries := listState(lineageKey)
+	entries := listState(LineageKey)
 	if len(entries) == 0 {
 		return false
 	}
-	lineage, err := decodeLineage(entries[0].Value)
+	lineage, err := DecodeLineage(entries[0].Value)
 	return err != nil || lineage.Purpose == PurposeRehearsal
 }
 

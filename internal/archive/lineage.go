@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// lineageKey holds the Lineage in the replicated state.
-	lineageKey     = "archive/lineage"
+	// LineageKey holds the Lineage in the replicated state.
+	LineageKey     = "archive/lineage"
 	lineageVersion = 1
 )
 
@@ -31,13 +31,13 @@ const (
 
 // Lineage says from which cluster a restored or forked one descends. A fork inherits its parent's state, so ClusterID says whose lineage it is.
 type Lineage struct {
-	// ClusterID is zero after a restore, which does not know it. The first leader sets it.
+	// ClusterID is zero after a restore, which does not know it, and while AwaitsSuccession. The leader sets it.
 	ClusterID event.ClusterID
 	ParentID  event.ClusterID
 	// ForkOffset is the end of the events that came from the parent.
 	ForkOffset event.Offset
 	Purpose    Purpose
-	// PlannedEndOffset is the highest end of the parent's log that the plan of a restore has shown. It is 0 for a fork.
+	// PlannedEndOffset ends the parent's committed events that a fork has, or that the plan of a restore has shown.
 	PlannedEndOffset event.Offset
 	// SearchedIndex is the parent's last committed batch that a restore has searched for token revocations, or has reported as lost.
 	// It is 0 for a fork.
@@ -45,6 +45,15 @@ type Lineage struct {
 	// EarlierSuccessorIDs had replaced the parent, directly or not. With PurposeSupersede, this cluster supersedes them too.
 	EarlierSuccessorIDs []event.ClusterID
 }
+
+// AwaitsSuccession reports whether a cluster whose log ends at endOffset has yet to run Archiver.CompleteSuccession.
+// One with events of its own has served without an archive, or with v0.4.0.
+func (l Lineage) AwaitsSuccession(endOffset event.Offset) bool {
+	return l.Purpose == PurposeSupersede && l.ClusterID.IsZero() && endOffset <= l.ForkOffset
+}
+
+// isRestored is false for a fork, which has searched no batch of the parent's archive.
+func (l Lineage) isRestored() bool { return l.SearchedIndex > 0 }
 
 // ListSupersededIDs returns the clusters that must refuse appends once this one runs.
 func (l Lineage) ListSupersededIDs() []event.ClusterID {
@@ -69,10 +78,11 @@ func (l Lineage) BuildWrite() service.StateWrite {
 	for _, successorID := range l.EarlierSuccessorIDs {
 		successorID.Encode(&encoder)
 	}
-	return service.StateWrite{Key: lineageKey, Value: encoder.Buffer}
+	return service.StateWrite{Key: LineageKey, Value: encoder.Buffer}
 }
 
-func decodeLineage(value []byte) (Lineage, error) {
+// DecodeLineage reads the value of BuildWrite.
+func DecodeLineage(value []byte) (Lineage, error) {
 	decoder := wire.NewDecoder(value)
 	decoder.ReadVersion("lineage", lineageVersion)
 	decoded := Lineage{
@@ -88,24 +98,28 @@ func decodeLineage(value []byte) (Lineage, error) {
 
 // getLineage returns the lineage of clusterID, this voter's cluster.
 func (a *Archiver) getLineage(clusterID event.ClusterID) (_ Lineage, exists bool) {
-	entries := a.voter.ListState(lineageKey)
+	entries := a.voter.ListState(LineageKey)
 	if len(entries) == 0 {
 		return Lineage{}, false
 	}
-	lineage, err := decodeLineage(entries[0].Value)
+	lineage, err := DecodeLineage(entries[0].Value)
 	return lineage, err == nil && (lineage.ClusterID.IsZero() || lineage.ClusterID == clusterID)
 }
 
-// announceLineage runs on the leader. It tells a superseded parent, and sets Lineage.ClusterID.
+// announceLineage runs on the leader. It sets Lineage.ClusterID, and repeats the records of a succession, which a copy of the archive may lack.
 func (a *Archiver) announceLineage(ctx context.Context) error {
 	clusterID := a.voter.GetClusterID()
 	lineage, exists := a.getLineage(clusterID)
-	if exists && len(lineage.ListSupersededIDs()) > 0 {
+	if !exists || lineage.AwaitsSuccession(a.voter.GetLeadership().Commit.EndOffset) {
+		return nil
+	}
+	if !a.isSuccessionAnnounced.Load() {
 		if err := a.announceSuccession(ctx, clusterID, lineage); err != nil {
 			return err
 		}
+		a.isSuccessionAnnounced.Store(true)
 	}
-	if !exists || lineage.ClusterID == clusterID {
+	if lineage.ClusterID == clusterID {
 		return nil
 	}
 	lineage.ClusterID = clusterID
@@ -113,25 +127,61 @@ func (a *Archiver) announceLineage(ctx context.Context) error {
 	return err
 }
 
-// CheckNewCluster returns nil if voters that have no cluster may create one with this archive. Without SharesArchive, an archive with another
-// cluster's log refuses that: these voters' disks may only be lost, and an empty log would give that cluster's offsets to other events.
-//
-// restoredTail is empty, or ends with the last batch that a restore wrote. The replicated state may lack that batch, which has not committed yet.
-func (a *Archiver) CheckNewCluster(ctx context.Context, restoredTail []event.Batch, command service.ClusterCommand) error {
-	sharesArchive := command.SharesArchive
+// RestoredStart is what the last batch of a restore's output states. The replicated state may lack that batch, which has not committed yet.
+type RestoredStart struct {
+	// lineage is zero in the output of v0.3.0 and earlier.
+	lineage Lineage
+	// hasRecord is true if the log refers to its parent's archive, which then ends with lastObject.
+	hasRecord  bool
+	lastObject Reference
+}
+
+// ReadRestoredStart takes a tail that is empty, or ends with the last batch that a restore wrote.
+func ReadRestoredStart(restoredTail []event.Batch) (start RestoredStart) {
 	for _, batch := range restoredTail[max(len(restoredTail), 1)-1:] {
 		records, _ := batch.DecodeControlRecords() // A malformed record states nothing.
 		for _, record := range records {
-			if lineage, err := decodeLineage(record.Value); record.Key == lineageKey && err == nil && lineage.Purpose != "" {
-				if err := a.CheckSuccessor(ctx, lineage); err != nil || command.AcceptsLoss {
-					return err
-				}
-				return a.checkPlannedEnd(ctx, lineage)
+			if lineage, err := DecodeLineage(record.Value); record.Key == LineageKey && err == nil {
+				start.lineage = lineage
+			} else if record.Key == StateKey && record.Value != nil {
+				archived, _ := DecodeRecord([]service.StateEntry{{Value: record.Value}})
+				start.hasRecord, start.lastObject = true, archived.GetLast()
 			}
-			// The output of an earlier release's restore has no lineage, and refers to its parent's objects.
-			sharesArchive = sharesArchive || record.Key == StateKey && record.Value != nil
 		}
 	}
+	return start
+}
+
+// CheckWithoutArchive replaces Archiver.CheckNewCluster on a voter without --archive, which can neither check nor stop its parent.
+func (s RestoredStart) CheckWithoutArchive(command service.ClusterCommand) error {
+	switch {
+	case s.lineage.Purpose != PurposeSupersede:
+		return nil
+	case s.hasRecord:
+		return NewArchiveRequiredError(s.lineage.ParentID)
+	case !command.AcceptsLoss:
+		return fmt.Errorf("%w. If that cluster has no archive, pass --accept-loss", NewArchiveRequiredError(s.lineage.ParentID))
+	}
+	return nil
+}
+
+// NewArchiveRequiredError refuses PurposeSupersede on a voter without --archive.
+func NewArchiveRequiredError(parentID event.ClusterID) error {
+	return fmt.Errorf("this voter has no --archive, so it can neither check that cluster %s has no later events nor supersede it; "+
+		"restart it with the --archive of that cluster", parentID)
+}
+
+// CheckNewCluster returns nil if voters that have no cluster may create one with this archive. Without SharesArchive, an archive with another
+// cluster's log refuses that: these voters' disks may only be lost, and an empty log would give that cluster's offsets to other events.
+//
+// restoredTail is as in ReadRestoredStart.
+func (a *Archiver) CheckNewCluster(ctx context.Context, restoredTail []event.Batch, command service.ClusterCommand) error {
+	start := ReadRestoredStart(restoredTail)
+	if start.lineage.Purpose != "" {
+		return a.checkParentFrom(ctx, start.lineage, start.lastObject, command.AcceptsLoss)
+	}
+	// The output of an earlier release's restore has no lineage, and refers to its parent's objects.
+	sharesArchive := command.SharesArchive || start.hasRecord
 	otherIDs, err := a.findClusters(ctx, "")
 	if err != nil {
 		return fmt.Errorf("this voter forms no cluster until it can check that the archive holds no other one: %w", err)

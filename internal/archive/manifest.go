@@ -49,6 +49,8 @@ type Manifest struct {
 	Expired ManifestPosition `json:"expired,omitzero"`
 	// CommitEndOffset is a lower bound of the end of the committed log. The events after LastObject were waiting for their upload.
 	CommitEndOffset event.Offset `json:"commit_end_offset"`
+	// Commit is the batch that CommitEndOffset ends with. It is zero in a manifest of v0.4.0.
+	Commit ManifestCommit `json:"commit,omitzero"`
 	// UpdateTime is by the writer's clock. A leader with a quorum writes the manifest every UpdateIntervalSeconds.
 	UpdateTime            time.Time `json:"update_time"`
 	UpdateIntervalSeconds float64   `json:"update_interval_seconds"`
@@ -63,6 +65,12 @@ type ManifestObject struct {
 	EndIndex  event.Index  `json:"end_index"`
 	EndOffset event.Offset `json:"end_offset"`
 	EndTime   time.Time    `json:"end_time"`
+}
+
+// ManifestCommit identifies a batch, and the whole log before it.
+type ManifestCommit struct {
+	Index    event.Index    `json:"index"`
+	Checksum event.Checksum `json:"checksum,string"`
 }
 
 // ManifestPosition is the end of a batch.

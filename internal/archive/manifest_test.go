@@ -30,16 +30,29 @@ func startLeader(t *testing.T, store *memoryStore, voter *memoryVoter, clusterID
 	segmenttest.RequireNoError(t, archiver.registerVoter(t.Context()))
 	ctx, cancel := context.WithCancel(t.Context())
 	runSearch := func(ctx context.Context) { archiver.successors.runSearch(ctx, archiver.config.getManifestInterval()) }
-	for _, run := range []func(context.Context){archiver.runManifestUpdates, runSearch, archiver.successors.runRecording} {
+	for _, run := range []func(context.Context){archiver.runManifestUpdates, runSearch, archiver.successors.RunRecording} {
 		go run(ctx)
 	}
 	time.Sleep(time.Second)
 	return archiver, cancel
 }
 
+// startSuccessor is startLeader, followed by the last step of `quorlog cluster create --accept-loss`.
+func startSuccessor(t *testing.T, store *memoryStore, lineage Lineage, clusterID event.ClusterID) (*Archiver, context.CancelFunc) {
+	archiver, cancel := startLeader(t, store, newRestoredVoter(lineage), clusterID)
+	segmenttest.RequireNoError(t, archiver.CompleteSuccession(t.Context(), lineage, true))
+	return archiver, cancel
+}
+
+// recordMissedSuccession starts a successor that has completed its succession in another copy of the archive.
+func recordMissedSuccession(t *testing.T, store *memoryStore, lineage Lineage, clusterID event.ClusterID) {
+	lineage.ClusterID = clusterID
+	startLeader(t, store, newRestoredVoter(lineage), clusterID)
+}
+
 func newRestoredVoter(lineage Lineage) *memoryVoter {
 	voter := &memoryVoter{}
-	voter.state.Store(lineageKey, lineage.BuildWrite().Value)
+	voter.state.Store(LineageKey, lineage.BuildWrite().Value)
 	return voter
 }
 
@@ -174,7 +187,12 @@ func TestSupersededParentRefusesAppendsUntilItIsResumed(t *testing.T) {
 		time.Sleep(maxManifestInterval)
 		segmenttest.RequireNoError(t, parent.successors.GetAppendRefusal())
 
-		startLeader(t, store, newRestoredVoter(Lineage{ParentID: testClusterID, ForkOffset: 7, Purpose: PurposeSupersede}), successorID)
+		// A successor whose command has ended tells nobody.
+		startLeader(t, store, newRestoredVoter(Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}), event.ClusterID{7})
+		time.Sleep(maxManifestInterval)
+		segmenttest.RequireNoError(t, parent.successors.GetAppendRefusal())
+
+		recordMissedSuccession(t, store, Lineage{ParentID: testClusterID, ForkOffset: 7, Purpose: PurposeSupersede}, successorID)
 		time.Sleep(maxManifestInterval)
 		if manifest, err := readTestManifest(t, store, successorID); err != nil || manifest.ParentID != testClusterID.String() || manifest.ForkOffset != 7 {
 			t.Errorf("the successor's manifest is %+v, with the error %v", manifest, err)
@@ -186,19 +204,19 @@ func TestSupersededParentRefusesAppendsUntilItIsResumed(t *testing.T) {
 			t.Errorf("the parent requested %d checkpoints, expected 1", count)
 		}
 		stopParent()
-		restarted := newTestArchiver(&memoryStore{}, parentVoter, "a", "a")
-		if restarted.successors.FindSuccessors(t.Context(), testClusterID); !errors.Is(restarted.successors.GetAppendRefusal(), problem.Superseded) {
-			t.Errorf("after a restart, GetAppendRefusal returned %v", restarted.successors.GetAppendRefusal())
+		restarted := NewSuccessorTracker(nil, parentVoter, slog.New(slog.DiscardHandler))
+		if restarted.WaitForFirstListing(t.Context(), testClusterID, nil); !errors.Is(restarted.GetAppendRefusal(), problem.Superseded) {
+			t.Errorf("after a restart, GetAppendRefusal returned %v", restarted.GetAppendRefusal())
 		}
 		requireErrorText(t, parent.successors.OverrideSuccessor(t.Context(), event.ClusterID{3}), "is superseded by "+successorID.String())
 		segmenttest.RequireNoError(t, parent.successors.OverrideSuccessor(t.Context(), successorID))
-		parent.successors.FindSuccessors(t.Context(), testClusterID)
+		segmenttest.RequireNoError(t, parent.successors.FindSuccessors(t.Context(), testClusterID))
 		segmenttest.RequireNoError(t, parent.successors.GetAppendRefusal())
 
 		// The override covers no later successor.
 		later := Lineage{ParentID: testClusterID, Purpose: PurposeSupersede, EarlierSuccessorIDs: []event.ClusterID{successorID}}
-		startLeader(t, store, newRestoredVoter(later), event.ClusterID{6})
-		parent.successors.FindSuccessors(t.Context(), testClusterID)
+		recordMissedSuccession(t, store, later, event.ClusterID{6})
+		segmenttest.RequireNoError(t, parent.successors.FindSuccessors(t.Context(), testClusterID))
 		requireErrorText(t, parent.successors.GetAppendRefusal(), event.ClusterID{6}.String())
 	})
 }
@@ -206,99 +224,25 @@ func TestSupersededParentRefusesAppendsUntilItIsResumed(t *testing.T) {
 func TestOnlyTheLastSuccessorAcceptsAppends(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, lineage := &memoryStore{}, Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}
-		first, stopFirst := startLeader(t, store, newRestoredVoter(lineage), successorID)
+		first, stopFirst := startSuccessor(t, store, lineage, successorID)
 		checker := newTestArchiver(store, &memoryVoter{}, "a", "a")
 		requireErrorText(t, checker.CheckSuccessor(t.Context(), lineage), successorID.String()+" has already superseded")
 		lineage.EarlierSuccessorIDs = []event.ClusterID{successorID}
 		requireErrorText(t, checker.CheckSuccessor(t.Context(), lineage), "that cluster is running")
 		stopFirst()
 		segmenttest.RequireNoError(t, checker.CheckSuccessor(t.Context(), lineage))
-		second, _ := startLeader(t, store, newRestoredVoter(lineage), event.ClusterID{3})
-		first.successors.FindSuccessors(t.Context(), successorID)
+		second, _ := startSuccessor(t, store, lineage, event.ClusterID{3})
+		segmenttest.RequireNoError(t, first.successors.FindSuccessors(t.Context(), successorID))
 		requireErrorText(t, first.successors.GetAppendRefusal(), event.ClusterID{3}.String())
 		segmenttest.RequireNoError(t, second.successors.GetAppendRefusal())
 	})
-}
-
-func TestOneOfTwoUnrelatedSuccessorsAcceptsAppends(t *testing.T) {
-	lowerID, higherID, drillID := event.ClusterID{3}, event.ClusterID{4}, event.ClusterID{2}
-	for _, isConcurrent := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			store, lineage := &memoryStore{}, Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}
-			newWriter := newTestArchiver(store, &memoryVoter{}, "a", "a").newWriter
-			// A record that the parent has overridden stops no sibling.
-			segmenttest.RequireNoError(t, newWriter(drillID).RecordSuccession(t.Context(), testClusterID))
-			segmenttest.RequireNoError(t, newWriter(testClusterID).WriteManifest(t.Context(), Manifest{OverriddenSuccessors: []string{drillID.String()}}))
-			higher, _ := startLeader(t, store, newRestoredVoter(lineage), higherID)
-			if isConcurrent {
-				segmenttest.RequireNoError(t, newWriter(lowerID).RecordSuccession(t.Context(), testClusterID))
-			}
-			lower, stopLower := startLeader(t, store, newRestoredVoter(lineage), lowerID)
-			time.Sleep(2 * maxManifestInterval)
-			if !isConcurrent {
-				segmenttest.RequireNoError(t, higher.successors.GetAppendRefusal())
-				requireErrorText(t, lower.successors.GetAppendRefusal(), "--superseded-by "+higherID.String())
-				return
-			}
-			segmenttest.RequireNoError(t, lower.successors.GetAppendRefusal())
-			requireErrorText(t, higher.successors.GetAppendRefusal(), "--superseded-by "+lowerID.String())
-			stopLower()
-			segmenttest.RequireNoError(t, higher.successors.OverrideSuccessor(t.Context(), lowerID))
-			time.Sleep(2 * maxManifestInterval)
-			segmenttest.RequireNoError(t, higher.successors.GetAppendRefusal())
-		})
-	}
-}
-
-func TestEventsAfterTheRestoreNeedAcceptsLoss(t *testing.T) {
-	archiver := newTestArchiver(&memoryStore{}, &memoryVoter{}, "a", "a")
-	tail := buildRestoredTail(Lineage{ParentID: testClusterID, ForkOffset: 5, Purpose: PurposeSupersede, PlannedEndOffset: 7}.BuildWrite())
-	segmenttest.RequireNoError(t, archiver.newWriter(testClusterID).WriteManifest(t.Context(), Manifest{CommitEndOffset: 7}))
-	segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}))
-	segmenttest.RequireNoError(t, archiver.newWriter(testClusterID).WriteManifest(t.Context(), Manifest{CommitEndOffset: 8}))
-	requireErrorText(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}), "has reached offset 8")
-	segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{AcceptsLoss: true}))
-}
-
-func TestUnreadableObjectsAfterTheRestoreNeedAcceptsLoss(t *testing.T) {
-	archiver, store, _, objects := buildRecordedArchive(t, 3)
-	last := objects[2]
-	lineage := Lineage{ParentID: testClusterID, Purpose: PurposeSupersede, PlannedEndOffset: last.End.EndOffset, SearchedIndex: objects[0].End.Index}
-	tail := buildRestoredTail(lineage.BuildWrite())
-	segmenttest.RequireNoError(t, archiver.newWriter(testClusterID).WriteManifest(t.Context(), Manifest{LastObject: NewManifestObject(last)}))
-	segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}))
-	for _, object := range objects[1:] {
-		contents, _ := store.objects.LoadAndDelete(object.GetKey())
-		requireErrorText(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{}), "may revoke tokens")
-		segmenttest.RequireNoError(t, archiver.CheckNewCluster(t.Context(), tail, service.ClusterCommand{AcceptsLoss: true}))
-		store.objects.Store(object.GetKey(), contents)
-	}
-}
-
-func TestSupersedingForkHasAllThatTheArchiveShows(t *testing.T) {
-	archiver, _, _, objects := buildRecordedArchive(t, 3)
-	last := objects[len(objects)-1]
-	lineage := Lineage{ParentID: testClusterID, ForkOffset: last.End.EndOffset, Purpose: PurposeSupersede}
-	writeManifest := func(commitEndOffset event.Offset) {
-		manifest := Manifest{LastObject: NewManifestObject(last), CommitEndOffset: commitEndOffset}
-		segmenttest.RequireNoError(t, archiver.newWriter(testClusterID).WriteManifest(t.Context(), manifest))
-	}
-	for range 2 { // An archive of an earlier release has no manifest.
-		segmenttest.RequireNoError(t, archiver.CheckForkEnd(t.Context(), lineage, last.End.Index))
-		requireErrorText(t, archiver.CheckForkEnd(t.Context(), lineage, last.End.Index-1), "quorlog restore")
-		writeManifest(last.End.EndOffset)
-	}
-	writeManifest(last.End.EndOffset + 1)
-	requireErrorText(t, archiver.CheckForkEnd(t.Context(), lineage, last.End.Index), "quorlog restore")
-	lineage.Purpose = PurposeRehearsal
-	segmenttest.RequireNoError(t, archiver.CheckForkEnd(t.Context(), lineage, 0))
 }
 
 func FuzzDecodeLineage(f *testing.F) {
 	f.Add(Lineage{ParentID: testClusterID, EarlierSuccessorIDs: []event.ClusterID{successorID}}.BuildWrite().Value)
 	f.Add(Lineage{ParentID: testClusterID, ForkOffset: 7, Purpose: PurposeSupersede}.BuildWrite().Value)
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if decoded, err := decodeLineage(value); err == nil && string(decoded.BuildWrite().Value) != string(value) {
+		if decoded, err := DecodeLineage(value); err == nil && string(decoded.BuildWrite().Value) != string(value) {
 			t.Fatalf("%x decodes as %+v", value, decoded)
 		}
 	})
@@ -308,14 +252,14 @@ func TestForkKeepsNothingOfItsParentsManifestOrSuccessors(t *testing.T) {
 	archiver, store, voter, objects := buildRecordedArchive(t, 3)
 	segmenttest.RequireNoError(t, archiver.newWriter(successorID).RecordSuccession(t.Context(), testClusterID))
 	segmenttest.RequireNoError(t, archiver.probeArchive(t.Context(), voter.record))
-	archiver.successors.FindSuccessors(t.Context(), testClusterID)
+	segmenttest.RequireNoError(t, archiver.successors.FindSuccessors(t.Context(), testClusterID))
 	requireErrorText(t, archiver.successors.GetAppendRefusal(), successorID.String())
 
 	// The fork's log ends before the parent's archive.
 	voter.clusterID = &event.ClusterID{3}
 	catalog, err := archiver.reader.LoadCatalog(t.Context(), objects[0])
 	segmenttest.RequireNoError(t, errors.Join(err, archiver.confirmManifest(t.Context(), catalog, time.Hour)))
-	archiver.successors.FindSuccessors(t.Context(), *voter.clusterID)
+	segmenttest.RequireNoError(t, archiver.successors.FindSuccessors(t.Context(), *voter.clusterID))
 	if manifest, err := readTestManifest(t, store, *voter.clusterID); err != nil || manifest.LastObject.Key != objects[0].GetKey() || archiver.successors.GetAppendRefusal() != nil {
 		t.Errorf("ReadManifest returned %+v and %v, and GetAppendRefusal %v", manifest, err, archiver.successors.GetAppendRefusal())
 	}

@@ -67,7 +67,8 @@ func (a *Archiver) writeManifest(ctx context.Context, last Reference) error {
 		return err
 	}
 	manifest.LastObject, manifest.UpdateTime = NewManifestObject(last), time.Now().UTC()
-	manifest.CommitEndOffset = a.voter.GetLeadership().Commit.EndOffset
+	commit := a.voter.GetLeadership().Commit
+	manifest.CommitEndOffset, manifest.Commit = commit.EndOffset, ManifestCommit{Index: commit.Index, Checksum: commit.Checksum}
 	if known := a.getConfirmedManifest().lastObject; known.EndIndex > last.End.Index {
 		manifest.LastObject = known
 	}

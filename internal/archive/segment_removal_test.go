@@ -42,6 +42,13 @@ func (v *memoryVoter) FindMissingPrefix() event.Index       { return v.missingIn
 func (v *memoryVoter) GetBase() event.LogPosition           { return v.base }
 func (v *memoryVoter) SelectPrefix(event.Index) event.Index { return v.removableIndex }
 
+func (v *memoryVoter) FindStoredPosition(index event.Index) (_ event.LogPosition, isStored bool) {
+	if index == 0 || int(index) > len(v.log) {
+		return event.LogPosition{}, false
+	}
+	return v.log[index-1].LogPosition(), true
+}
+
 func (v *memoryVoter) RequestStateCheckpoint() { v.checkpointCount.Add(1) }
 
 func (v *memoryVoter) GetFeatureLevel() wire.FeatureLevel {

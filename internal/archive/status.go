@@ -70,7 +70,7 @@ func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string
 		err = fmt.Errorf("%w; check that %s is mounted and is the other voters' --archive, or put the object back", err, a.config.Store)
 	}
 	if refusal := a.successors.refusal.Load(); refusal != nil {
-		status.SupersededBy, warnings = refusal.successorID, append(warnings, refusal.err.Detail)
+		status.SupersededBy = refusal.successorID
 	}
 	if err != nil {
 		warnings = append(warnings, fmt.Sprintf("%v. Meanwhile this voter keeps its events, and its disk has %s free", err, humanize.Bytes(uint64(status.FreeBytes))))

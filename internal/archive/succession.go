@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -31,8 +33,8 @@ type SuccessorTracker struct {
 	store  objectstore.Store
 	voter  Voter
 	logger *slog.Logger
-	// isListing is true while listSuccessors runs.
-	isListing atomic.Bool
+	// listings keeps a hung store from accumulating the calls of FindSuccessors.
+	listings singleflight.Group
 	// mutex serializes updateRefusal, and guards listedKeys, the archive's records. A fork changes the cluster ID that they must have.
 	mutex      sync.Mutex
 	listedKeys []string
@@ -43,6 +45,11 @@ type SuccessorTracker struct {
 type appendRefusal struct {
 	successorID string
 	err         *problem.Error
+}
+
+// NewSuccessorTracker takes a nil store for a voter without --archive, which knows only the successors in the replicated state.
+func NewSuccessorTracker(store objectstore.Store, voter Voter, logger *slog.Logger) *SuccessorTracker {
+	return &SuccessorTracker{store: store, voter: voter, logger: logger}
 }
 
 func getSuccessorDirectory(parentID event.ClusterID) string {
@@ -63,22 +70,54 @@ func (s *SuccessorTracker) GetAppendRefusal() error {
 	return nil
 }
 
-// FindSuccessors reads the archive's records about cluster clusterID, this voter's own, and updates GetAppendRefusal.
-// It gives up after successorListingTimeout, because an outage of the archive must not stop appends.
-func (s *SuccessorTracker) FindSuccessors(ctx context.Context, clusterID event.ClusterID) {
-	ctx, cancel := context.WithTimeout(ctx, successorListingTimeout)
+// WaitForFirstListing runs before a voter of cluster clusterID starts. A slow or throttling store is no outage, and may hold a successor's
+// record, so it waits for an answer, unless isServing reports that the other voters have had theirs.
+func (s *SuccessorTracker) WaitForFirstListing(ctx context.Context, clusterID event.ClusterID, isServing func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, firstListingTimeout)
 	defer cancel()
-	// probeArchive reports an outage.
-	_ = runUntilDone(ctx, func() error { return s.listSuccessors(context.WithoutCancel(ctx), clusterID) })
-	s.updateRefusal()
+	listed := make(chan struct{})
+	go func() {
+		defer close(listed)
+		for objectstore.IsThrottled(s.findSuccessorsUntilDone(ctx, clusterID)) && notify.Sleep(ctx, minManifestInterval) {
+		}
+	}()
+	for attempt := 0; ; attempt++ {
+		select {
+		case <-listed:
+			return
+		case <-time.After(successorListingTimeout):
+		}
+		if s.updateRefusal(); s.GetAppendRefusal() != nil || isServing() {
+			return
+		} else if attempt == 0 {
+			s.logger.Warn("the archive is slow; the voter starts once it shows whether another cluster has superseded this one", "timeout", firstListingTimeout)
+		}
+	}
 }
 
-// listSuccessors outlasts FindSuccessors, so that the answer of a slow store counts too. Only one call runs at a time.
-func (s *SuccessorTracker) listSuccessors(ctx context.Context, clusterID event.ClusterID) error {
-	if s.isListing.Swap(true) {
+// FindSuccessors reads the archive's records about cluster clusterID, this voter's own, and updates GetAppendRefusal.
+// It fails after successorListingTimeout.
+func (s *SuccessorTracker) FindSuccessors(ctx context.Context, clusterID event.ClusterID) error {
+	ctx, cancel := context.WithTimeout(ctx, successorListingTimeout)
+	defer cancel()
+	return s.findSuccessorsUntilDone(ctx, clusterID)
+}
+
+// findSuccessorsUntilDone leaves the listing running when ctx ends, so that the answer of a slow store counts too.
+func (s *SuccessorTracker) findSuccessorsUntilDone(ctx context.Context, clusterID event.ClusterID) error {
+	defer s.updateRefusal()
+	if s.store == nil {
 		return nil
 	}
-	defer s.isListing.Store(false)
+	select {
+	case result := <-s.listings.DoChan(clusterID.String(), func() (any, error) { return nil, s.listSuccessors(context.WithoutCancel(ctx), clusterID) }):
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *SuccessorTracker) listSuccessors(ctx context.Context, clusterID event.ClusterID) error {
 	return s.store.ListKeys(ctx, getSuccessorDirectory(clusterID), func(key string) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -119,7 +158,7 @@ func (s *SuccessorTracker) updateRefusal() (activeIDs, unrecordedIDs []string) {
 		s.refusal.Store(nil)
 		return nil, nil
 	}
-	detail := fmt.Sprintf("this cluster refuses appends, because cluster %s has superseded it; send them there, and stop these voters. "+
+	detail := fmt.Sprintf("this cluster refuses appends and other writes, because cluster %s has superseded it; send them there, and stop these voters. "+
 		"If that was a mistake, stop that cluster and run `quorlog cluster resume --superseded-by %[1]s`", activeIDs[0])
 	if s.refusal.Swap(&appendRefusal{successorID: activeIDs[0], err: &problem.Error{Code: problem.Superseded, Detail: detail}}) == nil {
 		s.logger.Warn("another cluster has superseded this one, so it refuses appends", "successor", activeIDs[0])
@@ -130,15 +169,16 @@ func (s *SuccessorTracker) updateRefusal() (activeIDs, unrecordedIDs []string) {
 func (s *SuccessorTracker) runSearch(ctx context.Context, interval time.Duration) {
 	for delay := pollInterval; notify.Sleep(ctx, delay); {
 		if clusterID := s.voter.GetClusterID(); !clusterID.IsZero() {
-			s.FindSuccessors(ctx, clusterID)
-			delay = interval
+			if delay = interval; s.FindSuccessors(ctx, clusterID) != nil {
+				delay = minManifestInterval
+			}
 		}
 	}
 }
 
-// runRecording follows the replicated state, and adds what this voter has found in the archive.
+// RunRecording follows the replicated state, and adds what this voter has found in the archive.
 // It has each change checkpointed, because a voter that was killed may lead before it has replayed its log.
-func (s *SuccessorTracker) runRecording(ctx context.Context) {
+func (s *SuccessorTracker) RunRecording(ctx context.Context) {
 	for saved := fmt.Sprint([]string(nil), []string(nil)); notify.Sleep(ctx, statePollInterval); {
 		if recorded := fmt.Sprint(s.listRecordedSuccessors()); recorded != saved {
 			saved = recorded
@@ -154,7 +194,7 @@ func (s *SuccessorTracker) runRecording(ctx context.Context) {
 
 // OverrideSuccessor makes this cluster accept appends although cluster successorID has superseded it.
 func (s *SuccessorTracker) OverrideSuccessor(ctx context.Context, successorID event.ClusterID) error {
-	s.FindSuccessors(ctx, s.voter.GetClusterID())
+	_ = s.FindSuccessors(ctx, s.voter.GetClusterID()) // The replicated state may name the successor.
 	activeIDs, _ := s.updateRefusal()
 	_, overriddenIDs := s.listRecordedSuccessors()
 	switch id := successorID.String(); {

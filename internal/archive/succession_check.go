@@ -10,8 +10,32 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/state/tokenstore"
 )
+
+// CheckParent returns nil if this voter's log, which has lineage, may become a cluster with this archive. It may wait as Reader.CheckClusterStopped does.
+func (a *Archiver) CheckParent(ctx context.Context, lineage Lineage, acceptsLoss bool) error {
+	inherited := a.getRecord().GetLast()
+	if inherited.ClusterID != lineage.ParentID {
+		inherited = Reference{} // The new cluster may have uploaded since.
+	}
+	return a.checkParentFrom(ctx, lineage, inherited, acceptsLoss)
+}
+
+// checkParentFrom takes the last archived object that this voter's log refers to, or zero.
+func (a *Archiver) checkParentFrom(ctx context.Context, lineage Lineage, inherited Reference, acceptsLoss bool) error {
+	if inherited.Number > 0 && lineage.Purpose != PurposeRehearsal {
+		if ownerIDs, err := a.findClusters(ctx, inherited.ClusterID.String()); err != nil {
+			return err
+		} else if ownerIDs == nil {
+			return fmt.Errorf("the archive %s has nothing of cluster %s, whose objects hold the start of this log; mount it, or use the --archive of that cluster",
+				a.config.Store, inherited.ClusterID)
+		}
+	}
+	if err := a.CheckSuccessor(ctx, lineage); err != nil || acceptsLoss || lineage.Purpose != PurposeSupersede {
+		return err
+	}
+	return a.checkParentEnd(ctx, lineage, inherited)
+}
 
 // checkSupersededClusters fails if one of supersededIDs is running, or has a successor outside them, which would keep acknowledging appends.
 func (r *Reader) checkSupersededClusters(ctx context.Context, supersededIDs []event.ClusterID) error {
@@ -28,88 +52,32 @@ func (r *Reader) checkSupersededClusters(ctx context.Context, supersededIDs []ev
 }
 
 func (r *Reader) checkOtherSuccessors(ctx context.Context, clusterID event.ClusterID, supersededIDs []event.ClusterID) error {
-	manifest, err := r.ReadManifest(ctx, clusterID)
-	if err != nil && !errors.Is(err, ErrDamaged) {
+	otherIDs, _, err := r.listSuccessorRecords(ctx, clusterID)
+	otherIDs = slices.DeleteFunc(otherIDs, func(id event.ClusterID) bool { return slices.Contains(supersededIDs, id) })
+	if err != nil || len(otherIDs) == 0 {
 		return err
-	}
-	var otherID event.ClusterID
-	if err := r.store.ListKeys(ctx, getSuccessorDirectory(clusterID), func(key string) {
-		id, err := event.ParseClusterID(path.Base(key))
-		if err == nil && !slices.Contains(supersededIDs, id) && !slices.Contains(manifest.OverriddenSuccessors, id.String()) {
-			otherID = id
-		}
-	}); err != nil {
-		return newOutageError(r.store, err)
-	}
-	if otherID.IsZero() {
-		return nil
 	}
 	return fmt.Errorf("cluster %s has already superseded cluster %s, and may have acknowledged appends. Use that cluster, or stop it and run "+
-		"`quorlog restore --supersede` now, which supersedes both", otherID, clusterID)
+		"`quorlog restore --supersede` now, which supersedes both", otherIDs[0], clusterID)
 }
 
-// checkPlannedEnd fails if a restored cluster supersedes a parent whose archive shows events or token revocations that the restore did not see.
-func (a *Archiver) checkPlannedEnd(ctx context.Context, lineage Lineage) error {
-	if lineage.Purpose != PurposeSupersede {
-		return nil
-	}
-	manifest, err := a.reader.ReadManifest(ctx, lineage.ParentID)
+// listSuccessorRecords divides the successors in the directory of clusterID by whether its manifest states that `cluster resume` has named them.
+func (r *Reader) listSuccessorRecords(ctx context.Context, clusterID event.ClusterID) (activeIDs, overriddenIDs []event.ClusterID, _ error) {
+	// A cluster of an earlier release has no manifest, and has overridden no successor.
+	manifest, err := r.ReadManifest(ctx, clusterID)
 	if err != nil && !errors.Is(err, ErrDamaged) {
-		return err
+		return nil, nil, err
 	}
-	if manifest.GetEndOffset() <= lineage.PlannedEndOffset {
-		if err == nil && manifest.LastObject.EndIndex <= lineage.SearchedIndex {
-			return nil
+	if err := r.store.ListKeys(ctx, getSuccessorDirectory(clusterID), func(key string) {
+		switch id, err := event.ParseClusterID(path.Base(key)); {
+		case err != nil:
+		case slices.Contains(manifest.OverriddenSuccessors, id.String()):
+			overriddenIDs = append(overriddenIDs, id)
+		default:
+			activeIDs = append(activeIDs, id)
 		}
-		return a.checkLaterRevocations(ctx, lineage, manifest.LastObject.EndIndex)
+	}); err != nil {
+		return nil, nil, newOutageError(r.store, err)
 	}
-	return fmt.Errorf("the archive %s shows that cluster %s has reached offset %d, and the restore knew of no event from offset %d on, as when that "+
-		"cluster has run since; restore it again, or pass --accept-loss to drop those events and any token revocations among them",
-		a.config.Store, lineage.ParentID, manifest.GetEndOffset(), lineage.PlannedEndOffset)
-}
-
-// checkLaterRevocations fails if an archived batch of the parent after lineage.SearchedIndex revokes a token, or is unreadable.
-// Other control records are harmless.
-func (a *Archiver) checkLaterRevocations(ctx context.Context, lineage Lineage, manifestEndIndex event.Index) error {
-	listings, err := a.reader.ListClusters(ctx, lineage.ParentID)
-	if err != nil {
-		return err
-	}
-	later, hasRevocation, isRead := listings[lineage.ParentID], false, map[event.Index]bool{}
-	endIndex := max(manifestEndIndex, later.GetEndIndex(), lineage.SearchedIndex)
-	later.objects = slices.DeleteFunc(later.objects, func(object Reference) bool { return object.End.Index <= lineage.SearchedIndex })
-	_, err = a.reader.ScanListedObjects(ctx, later, nil, func(batch event.Batch) {
-		if batch.Index() > lineage.SearchedIndex {
-			hasRevocation, isRead[batch.Index()] = hasRevocation || tokenstore.HasRevocation(batch), true
-		}
-	})
-	switch {
-	case hasRevocation:
-		return fmt.Errorf("the archive %s shows that cluster %s has revoked a token since the restore, and the new cluster would accept that token; "+
-			"restore it again, or pass --accept-loss and repeat the revocation", a.config.Store, lineage.ParentID)
-	case err != nil || event.Index(len(isRead)) >= endIndex-lineage.SearchedIndex:
-		return err
-	}
-	return fmt.Errorf("the archive %s shows that cluster %s has run since the restore, and its later objects, which may revoke tokens, are missing, "+
-		"damaged or denied; make them readable, or pass --accept-loss and repeat any revocation", a.config.Store, lineage.ParentID)
-}
-
-// CheckForkEnd fails if a fork with lineage supersedes a parent whose archive shows batches after lastIndex, the end of the fork's log.
-// A fork reads no object, so it would lose their events and token revocations.
-func (a *Archiver) CheckForkEnd(ctx context.Context, lineage Lineage, lastIndex event.Index) error {
-	if lineage.Purpose != PurposeSupersede {
-		return nil
-	}
-	manifest, err := a.reader.ReadManifest(ctx, lineage.ParentID)
-	endIndex := manifest.LastObject.EndIndex
-	if errors.Is(err, ErrDamaged) {
-		var listings map[event.ClusterID]Listing
-		listings, err = a.reader.ListClusters(ctx, lineage.ParentID)
-		endIndex = listings[lineage.ParentID].GetEndIndex()
-	}
-	if err != nil || endIndex <= lastIndex && manifest.CommitEndOffset <= lineage.ForkOffset {
-		return err
-	}
-	return fmt.Errorf("these directories end at offset %d, and the archive %s shows that cluster %s committed later events or token revocations, "+
-		"which --supersede would lose; run `quorlog restore` with that archive and these directories", lineage.ForkOffset, a.config.Store, lineage.ParentID)
+	return activeIDs, overriddenIDs, nil
 }

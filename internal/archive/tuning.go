@@ -54,8 +54,12 @@ const (
 	maxManifestInterval = time.Minute
 	// manifestUpdateSlack is how late an update of a running cluster may be, as during an election.
 	manifestUpdateSlack = 3 * time.Second
-	// successorListingTimeout is the longest that a hung archive delays the start of a voter.
+	// successorListingTimeout is the longest that a hung archive delays the start of a voter whose cluster serves.
 	successorListingTimeout = 3 * time.Second
+	// firstListingTimeout applies instead while it does not serve. It outlasts the time after which a bucket's silence counts as an outage.
+	firstListingTimeout = 20 * time.Second
+	// rivalYieldTimeout is how long a successor waits for a concurrent one with a higher ID to yield.
+	rivalYieldTimeout = 5 * time.Second
 	// clusterListingDuration bounds the search for more clusters to name in a refusal.
 	clusterListingDuration = time.Second
 	// statePollInterval is how soon a voter acts on a change of leadership, lineage or successors.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
@@ -32,7 +33,7 @@ this changes nothing and prints that cluster's ID.`,
 		Example: "  CLUSTER_ID=$(quorlog cluster create --servers 10.0.0.1:7400)",
 		Args:    rejectArguments,
 	}
-	connection, order := addConnectionFlags(command), service.ClusterCommand{Action: service.ActionCreate}
+	connection, order := addConnectionFlags(command), service.ClusterCommand{Action: service.ActionCreate, IsRepeated: true}
 	command.Flags().BoolVar(&order.SharesArchive, "share-archive", false, "start an empty log although the voters' archive holds another cluster")
 	command.Flags().BoolVar(&order.AcceptsLoss, "accept-loss", false, "supersede the old cluster although it has acknowledged events since the restore")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -80,7 +81,7 @@ func runFormation(command *cobra.Command, connection *connectionFlags, steps for
 			lastErr = cmp.Or(lastErr, err)
 		case errors.Is(err, client.ErrNoQuorum):
 			lastErr = fmt.Errorf("%w. Voters without a quorum need --credentials with the directory admin from `quorlog init`, which has the signing key", err)
-		case isPending || errors.Is(err, client.ErrUnreachable):
+		case isPending || errors.Is(err, client.ErrUnreachable) || errors.Is(err, client.ErrLagging):
 			lastErr = err
 		default:
 			return err
@@ -142,7 +143,7 @@ func (c *clusterCreation) advance(ctx context.Context, cluster *client.Client) (
 		if !c.hasSentOrder {
 			note = "The voters already serve a cluster, so nothing was created. This is its ID:"
 		}
-		return clusterIDs[0], note, nil
+		return clusterIDs[0], note, completeSuccession(ctx, cluster, report, c.order)
 	case len(clusterIDs) > 1 || len(clusterIDs) == 1 && clusterIDs[0] != "":
 		return "", "", newPendingError("some voters already belong to cluster %s, and not all of them serve it; a new cluster needs empty or restored directories on all voters%s",
 			clusterIDs[len(clusterIDs)-1], formatWarnings(report))
@@ -153,6 +154,20 @@ func (c *clusterCreation) advance(ctx context.Context, cluster *client.Client) (
 	voters := slices.DeleteFunc(slices.Clone(report.Voters), func(voter voterReport) bool { return !voter.AwaitsCreation })
 	c.hasSentOrder = c.hasSentOrder || len(voters) > 0
 	return "", "", cmp.Or(sendToVoters(ctx, cluster, voters, c.order), newPendingError("the voters have not formed a cluster%s", formatWarnings(report)))
+}
+
+// completeSuccession returns nil once the cluster of report, which has a quorum, confirms writes. One that supersedes another
+// does so only after its leader has repeated the checks for order, and has told that cluster.
+func completeSuccession(ctx context.Context, cluster *client.Client, report clusterReport, order service.ClusterCommand) error {
+	clusterID, _ := event.ParseClusterID(listClusterIDs(report)[0])
+	if _, hasParent := clusterID.GetRestoreOffset(); !hasParent {
+		return nil
+	}
+	leaders := slices.DeleteFunc(slices.Clone(report.Voters), func(voter voterReport) bool { return voter.Name != *report.Leader || voter.Status == nil })
+	if len(leaders) == 0 {
+		return newPendingError("the leader %s does not answer this command%s", *report.Leader, formatWarnings(report))
+	}
+	return sendToVoters(ctx, cluster, leaders, order)
 }
 
 // listClusterIDs returns the distinct IDs of the voters that answer, sorted. "" stands for voters that are in no cluster.

@@ -60,7 +60,7 @@ func (f *clusterFork) advance(ctx context.Context, cluster *client.Client) (clus
 	f.order = order
 	if report.HasQuorum && slices.Equal(listClusterIDs(report), []string{f.order.ClusterID}) {
 		note = fmt.Sprintf("The fork has the events of cluster %s before offset %d. This is its ID:", f.order.ParentID, f.order.EndOffset)
-		return f.order.ClusterID, note, nil
+		return f.order.ClusterID, note, completeSuccession(ctx, cluster, report, service.ClusterCommand{Action: service.ActionCreate})
 	}
 	// A voter accepts one order, so the first decides between concurrent commands, which would otherwise split the voters.
 	voters, forkCommand := listVotersOf(report, f.order.ParentID), service.ClusterCommand{Action: service.ActionFork, Fork: f.order}
@@ -174,7 +174,7 @@ func planFork(report clusterReport) (*service.Fork, error) {
 	var hash [16]byte
 	rand.Read(hash[:])
 	order.ClusterID, order.EndOffset = event.NewClusterID(hash, event.LogPosition{Index: newest.LastIndex}).String(), newest.EndOffset
-	order.LastIndex = newest.LastIndex
+	order.LastIndex, order.CommitEndOffset = newest.LastIndex, report.EndOffset
 	return order, nil
 }
 

@@ -59,15 +59,18 @@ func fetchReport(ctx context.Context, cluster *client.Client, timeout time.Durat
 	if err != nil {
 		return clusterReport{}, err
 	}
-	voters := collectVoters(append(members.listGossipedVoters(), members.voters...), func(voter *voterReport) {
+	fetchStatus := func(voter *voterReport) {
 		statusCtx, cancel := context.WithTimeout(ctx, min(timeout, voterStatusTimeout))
 		defer cancel()
 		voter.fetchStatus(statusCtx, cluster)
 		if voter.Status != nil && voter.ClusterID != "" && members.clusterID != "" && voter.ClusterID != members.clusterID {
 			voter.Status, voter.Error = nil, fmt.Sprintf("the member at %s is in cluster %s, expected %s", voter.Address, voter.ClusterID, members.clusterID)
 		}
-	})
-	report := buildReport(members.listed, voters)
+	}
+	if members.isUnforkedCopy {
+		return buildReport(nil, appendAttempts(nil, members.voters, fetchStatus)), ctx.Err()
+	}
+	report := buildReport(members.listed, collectVoters(append(members.listGossipedVoters(), members.voters...), fetchStatus))
 	if !report.HasQuorum {
 		report.confirmQuorum(ctx, cluster, members.hasQuorum, min(timeout, voterStatusTimeout))
 	}
@@ -80,20 +83,7 @@ func collectVoters(endpoints []service.Endpoint, fetchStatus func(*voterReport))
 	var attempts []voterReport
 	for len(endpoints) > 0 {
 		previousCount := len(attempts)
-		for _, endpoint := range endpoints {
-			isKnown := func(attempt voterReport) bool {
-				return attempt.Name == endpoint.Name && (attempt.Address == endpoint.Address || attempt.isReady())
-			}
-			if !slices.ContainsFunc(attempts, isKnown) {
-				attempts = append(attempts, voterReport{Name: endpoint.Name, Address: endpoint.Address})
-			}
-		}
-		var group sync.WaitGroup
-		for index := previousCount; index < len(attempts); index++ {
-			group.Go(func() { fetchStatus(&attempts[index]) })
-		}
-		group.Wait()
-		endpoints = nil
+		attempts, endpoints = appendAttempts(attempts, endpoints, fetchStatus), nil
 		for _, attempt := range attempts[previousCount:] {
 			if attempt.Status != nil {
 				endpoints = append(endpoints, attempt.Voters...)
@@ -101,6 +91,25 @@ func collectVoters(endpoints []service.Endpoint, fetchStatus func(*voterReport))
 		}
 	}
 	return selectOwners(attempts)
+}
+
+// appendAttempts asks the endpoints that attempts lacks, all at once.
+func appendAttempts(attempts []voterReport, endpoints []service.Endpoint, fetchStatus func(*voterReport)) []voterReport {
+	previousCount := len(attempts)
+	for _, endpoint := range endpoints {
+		isKnown := func(attempt voterReport) bool {
+			return attempt.Name == endpoint.Name && (attempt.Address == endpoint.Address || attempt.isReady())
+		}
+		if !slices.ContainsFunc(attempts, isKnown) {
+			attempts = append(attempts, voterReport{Name: endpoint.Name, Address: endpoint.Address})
+		}
+	}
+	var group sync.WaitGroup
+	for index := previousCount; index < len(attempts); index++ {
+		group.Go(func() { fetchStatus(&attempts[index]) })
+	}
+	group.Wait()
+	return attempts
 }
 
 // selectOwners returns one attempt for each slot, and so omits learners and the names that gossip keeps after a rename.

@@ -47,7 +47,7 @@ func runTokenSession(ctx context.Context, connection *connectionFlags, run func(
 	session.VoterAddresses = members.listVoterAddresses()
 	// `quorlog init` signs the admin token before the cluster exists, so it enters the list here.
 	// A full list must not prevent a revocation.
-	if err := session.PutRecord(ctx, tokenstore.Record{Claims: session.ownClaims}); err != nil && !errors.Is(err, problem.TooLarge) {
+	if err := session.PutRecord(ctx, tokenstore.Record{Claims: session.ownClaims}); err != nil && !errors.Is(err, problem.TooLarge) && !errors.Is(err, problem.Superseded) {
 		return err
 	}
 	// The first server may be cut off, and the voter that has just answered is not.

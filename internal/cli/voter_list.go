@@ -18,6 +18,8 @@ type clusterMembers struct {
 	clusterID string
 	// hasQuorum is the member's own claim.
 	hasQuorum bool
+	// isUnforkedCopy means that voters has copies that await `quorlog cluster fork`. The addresses that they have stored lead to their original.
+	isUnforkedCopy bool
 }
 
 // fetchMembers asks any reachable server.
@@ -27,7 +29,34 @@ func fetchMembers(ctx context.Context, cluster *client.Client) (members clusterM
 	}
 	status, _ := cluster.GetStatus(ctx, "") // An error leaves the voters to gossip.
 	members.voters, members.clusterID, members.hasQuorum = status.Voters, status.ClusterID, status.HasQuorum
+	if members.isUnforkedCopy = isUnforkedCopy(ctx, cluster, status); members.isUnforkedCopy {
+		members.listed, members.voters = nil, status.Fork.Voters
+	}
 	return members, nil
+}
+
+// isUnforkedCopy reports whether the --voters of server hold copied directories, and no cluster has accepted one of them. server itself may be empty.
+func isUnforkedCopy(ctx context.Context, cluster *client.Client, server client.Status) bool {
+	hasForeignAddresses := func(status *client.Status) bool {
+		return status.Fork != nil && status.ClusterID != "" && !slices.ContainsFunc(status.Voters, func(stored service.Endpoint) bool {
+			return slices.ContainsFunc(status.Fork.Voters, func(seed service.Endpoint) bool { return seed.Address == stored.Address })
+		})
+	}
+	if server.Fork == nil || server.HasQuorum || server.ClusterID != "" && !hasForeignAddresses(&server) {
+		return false
+	}
+	var addresses []string
+	for _, seed := range server.Fork.Voters {
+		addresses = append(addresses, seed.Address)
+	}
+	hasCopy := hasForeignAddresses(&server)
+	for _, seed := range fetchStatuses(ctx, cluster, addresses) {
+		if seed.Status != nil && (seed.Fork == nil || seed.HasQuorum) {
+			return false
+		}
+		hasCopy = hasCopy || seed.Status != nil && hasForeignAddresses(seed.Status)
+	}
+	return hasCopy
 }
 
 // listGossipedVoters returns the voters that gossip lists, in any state.

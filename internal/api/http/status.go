@@ -60,6 +60,9 @@ func (h *handler) serveReadiness(response http.ResponseWriter, request *http.Req
 	if status.IsReady {
 		return h.writeDocument(response, request, map[string]bool{"ready": true})
 	}
+	if status.IsSuperseded && status.Role == service.RoleGateway {
+		return problem.Errorf(problem.Superseded, "member %q is not ready: another cluster has superseded its own; `quorlog status` names it", status.Name)
+	}
 	if status.IsCommitStalled {
 		return problem.Errorf(problem.NoQuorum, "member %q is not ready: no majority of the voters can store appends; run `quorlog status` for the cause", status.Name)
 	}

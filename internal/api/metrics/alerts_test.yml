@@ -48,6 +48,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: "No majority of the voters can store appends, so they are refused. Run `quorlog status`.", runbook: "docs/alerts.md#quorlogcommitsstalled"}
+  - name: another cluster supersedes this one
+    interval: 1m
+    input_series:
+      - {series: 'quorlog_is_leader{instance="a"}', values: 1x10}
+      - {series: 'quorlog_superseded{instance="a"}', values: 0x4 1x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: QuorlogSuperseded}
+      - eval_time: 7m
+        alertname: QuorlogSuperseded
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "Another cluster has superseded this one, so it refuses every write. Run `quorlog status`.", runbook: "docs/alerts.md#quorlogsuperseded"}
   - name: a growing log is no alert until the archive fails
     interval: 1m
     input_series:

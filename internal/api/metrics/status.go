@@ -45,6 +45,7 @@ func (w gaugeWriter) writeStatus(status service.Status) {
 	w.writeFlag("quorlog_ready", "1 if this member can serve the requests of its role.", status.IsReady)
 	w.writeFlag("quorlog_has_quorum", "1 if this member knows a leader that can commit on a majority.", status.HasQuorum)
 	w.writeFlag("quorlog_commit_stalled", "1 while the leader hears a majority that cannot store its batches.", status.IsCommitStalled)
+	w.writeFlag("quorlog_superseded", "1 while the cluster refuses every write, because another one has replaced it.", status.IsSuperseded)
 	w.writeFlag("quorlog_link_congested", "1 while other voters forward the leader's batches, because its link is too small.", status.IsLinkCongested)
 	for _, blocker := range status.CommitBlockers {
 		w.writeGauge("quorlog_commit_blocker", "1 on the leader for each voter that a stalled commit waits for.", 1,

@@ -5,7 +5,7 @@ import "context"
 // ClusterAction is a subcommand of `quorlog cluster` that each voter must receive.
 type ClusterAction string
 
-// ActionCreate lets voters without a cluster form one.
+// ActionCreate lets voters without a cluster form one, and lets a new cluster's leader supersede its parent.
 const ActionCreate ClusterAction = "create"
 
 // ActionResume makes a superseded cluster accept appends again. One voter suffices, which commits it.
@@ -18,6 +18,8 @@ type ClusterCommand = struct {
 	SharesArchive bool `json:"shares_archive,omitempty"`
 	// AcceptsLoss permits a restored log that supersedes a cluster with events that the restore did not know of.
 	AcceptsLoss bool `json:"accepts_loss,omitempty"`
+	// IsRepeated states that the sender repeats the action "create" until a cluster has formed, so the order ends with its request. That of a restored voter always does.
+	IsRepeated bool `json:"repeated,omitempty"`
 	// Fork is set for ActionCheckFork and ActionFork.
 	Fork *Fork `json:"fork,omitempty"`
 	// SupersededBy is the cluster ID that ActionResume overrides.

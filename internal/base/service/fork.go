@@ -18,6 +18,8 @@ type Fork struct {
 	EndOffset event.Offset `json:"end_offset"`
 	// LastIndex is the last batch that does. Only ActionCheckFork needs it.
 	LastIndex event.Index `json:"last_index"`
+	// CommitEndOffset ends the events that a voter knows to be committed.
+	CommitEndOffset event.Offset `json:"commit_end_offset,omitempty"`
 	// Purpose is an archive.Purpose.
 	Purpose string `json:"purpose,omitempty"`
 	// Voters has the advertised addresses, sorted by name.

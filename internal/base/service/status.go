@@ -55,6 +55,8 @@ type Status struct {
 	IsCommitStalled bool `json:"commit_stalled,omitempty"`
 	// IsLinkCongested is as in Leadership.
 	IsLinkCongested bool `json:"link_congested,omitempty"`
+	// IsSuperseded is as in Leadership.
+	IsSuperseded bool `json:"superseded,omitempty"`
 	// CommitBlockers is set on the leader while IsCommitStalled is.
 	CommitBlockers []CommitBlocker `json:"commit_blockers,omitempty"`
 	// SlowVoters is set on voters. It lists those that a majority now measures as slower than another voter.
@@ -105,14 +107,14 @@ type Status struct {
 	Credentials *CredentialsStatus `json:"credentials,omitempty"`
 }
 
-// SetLeadership sets Leader, Term, HasQuorum, IsCommitStalled and IsLinkCongested.
+// SetLeadership sets Leader, Term, HasQuorum, IsCommitStalled, IsLinkCongested and IsSuperseded.
 func (s *Status) SetLeadership(leadership Leadership) {
 	s.Leader, s.Term = nil, leadership.Term
 	if leadership.HasQuorum {
 		s.Leader = &leadership.Leader
 	}
 	s.HasQuorum, s.IsCommitStalled = leadership.HasQuorum && !leadership.IsCommitStalled, leadership.IsCommitStalled
-	s.IsLinkCongested = leadership.IsLinkCongested
+	s.IsLinkCongested, s.IsSuperseded = leadership.IsLinkCongested, leadership.IsSuperseded
 }
 
 // CommitBlocker is a voter that a stalled commit waits for.
@@ -144,6 +146,8 @@ type Leadership struct {
 	IsCommitStalled bool
 	// IsLinkCongested is true while that leader's link is too small for a copy of the log to each voter.
 	IsLinkCongested bool
+	// IsSuperseded is true while the cluster refuses every write, because another one has replaced it.
+	IsSuperseded bool
 	// Commit is a recent committed log position. It is a hint that may be stale.
 	Commit event.LogPosition
 }

@@ -159,7 +159,7 @@ func (r *Replica) findBootstrapWaitReason() (waitReason WaitReason, isMissing fu
 		return WaitReasonNoEstablishedPeer, isMissing
 	case r.countPeers(hasOtherLog) > 0:
 		return WaitReasonInitialVoterLogs, hasOtherLog
-	case b.isHeld && r.countPeers(isMissing) == 0 && r.countPeers(lacksProposal) == 0:
+	case b.isHeld && r.countPeers(isMissing) == 0 && r.countPeers(lacksProposal) == 0 && (b.written == 0 || r.countPeers(isUnsynced) == 0):
 		return WaitReasonNone, isMissing // The driver reports why it holds the bootstrap.
 	case r.countPeers(isMissing) == 0 && r.countPeers(lacksProposal) > 0:
 		return WaitReasonInitialVoterProposals, lacksProposal

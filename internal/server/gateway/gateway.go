@@ -32,6 +32,10 @@ func Run(ctx context.Context, config member.Config) error {
 
 func getStatus(host *member.Host) service.Status {
 	status := host.GetBaseStatus()
+	if status.IsSuperseded {
+		status.IsReady = false
+		status.Warnings = append(status.Warnings, "another cluster has superseded this one, so this gateway refuses every append; `quorlog status` names that cluster")
+	}
 	if evidence := host.Uplink.GetHealth().SlowEvidence; evidence != "" {
 		status.IsReady = false
 		status.Warnings = append(status.Warnings, service.SlowGatewayWarning+": "+evidence+

@@ -29,7 +29,10 @@ type tieredLog struct {
 	store     *voterstore.Store
 	consensus *consensus
 	// archiver is nil without --archive.
-	archiver *archive.Archiver
+	archiver   *archive.Archiver
+	successors *archive.SuccessorTracker
+	// isSuccessionComplete is true once checkSuccession has returned nil.
+	isSuccessionComplete atomic.Bool
 	// trim is the latest one that this voter has compared with its committed log, or nil.
 	trim atomic.Pointer[logstate.Trim]
 	// trimCheckTerm is the last term in which waitForEarlierTrims has finished.
@@ -49,6 +52,7 @@ type tieredLog struct {
 func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus) (*tieredLog, error) {
 	t, options := &tieredLog{Log: store.Log(), host: host, store: store, consensus: c}, host.Config.Archive
 	if !options.IsEnabled() {
+		t.successors = archive.NewSuccessorTracker(nil, t, c.logger)
 		return t, nil
 	}
 	objects, err := objectstore.Open(options.Config)
@@ -57,6 +61,7 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus) (*ti
 		IsAccepted: c.isVerified, GetLogStart: t.getLogStart, ReadAheadBytes: host.Config.Memory.ColdBatchBytes,
 		IsStateBehind: func() bool { return c.state.IsBehind() },
 	})
+	t.successors = t.archiver.GetSuccessors()
 	return t, err
 }
 
@@ -67,10 +72,13 @@ func (t *tieredLog) runArchiver(ctx context.Context, fail func(error)) {
 		if err := t.archiver.Run(ctx); err != nil {
 			fail(err)
 		}
+	} else if t.successors.GetAppendRefusal() != nil {
+		t.successors.RunRecording(ctx)
 	}
 }
 
 func (t *tieredLog) addArchiveStatus(status *service.Status) {
+	t.addSuccessionStatus(status)
 	var warnings []string
 	if t.archiver != nil {
 		status.Archive, warnings = t.archiver.GetStatus()
@@ -130,6 +138,17 @@ func (t *tieredLog) ReadBatches(ctx context.Context, from event.Index, maxBytes 
 
 func (t *tieredLog) ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error) {
 	return t.consensus.log.ReadBatchAt(ctx, offset)
+}
+
+func (t *tieredLog) FindStoredPosition(index event.Index) (_ event.LogPosition, isStored bool) {
+	if base := t.Base(); index <= base.Index {
+		return base, index == base.Index
+	}
+	batches, err := t.Read(index, index, 1)
+	if err != nil {
+		return event.LogPosition{}, false
+	}
+	return batches[0].LogPosition(), true
 }
 
 func (t *tieredLog) ListState(prefix string) []service.StateEntry {

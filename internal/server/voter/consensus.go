@@ -216,7 +216,9 @@ func (c *consensus) getAddressLocked(id raft.VoterID) string {
 func (c *consensus) getLeadership() service.Leadership {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.node.GetLeadership()
+	leadership := c.node.GetLeadership()
+	leadership.IsSuperseded = c.tieredLog.successors.GetAppendRefusal() != nil
+	return leadership
 }
 
 func (c *consensus) runClock(ctx context.Context) {

@@ -1,10 +1,12 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
+	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
@@ -59,21 +61,49 @@ func (r *creation) RunClusterCommand(ctx context.Context, command service.Cluste
 	return problem.Errorf(problem.InvalidRequest, "action is %.64q, which this voter's release lacks", command.Action)
 }
 
+// createCluster forms a cluster, and supersedes its parent, only before it returns. So a command that has ended has no later effect.
 func (r *creation) createCluster(ctx context.Context, command service.ClusterCommand) error {
 	c := r.consensus
-	switch {
-	case !r.isAwaited():
-		return nil
-	case !r.pinnedID.IsZero():
-		return problem.Errorf(problem.InvalidRequest, pinnedVoterWarning, r.pinnedID)
-	case c.tieredLog.archiver != nil:
-		if err := c.tieredLog.archiver.CheckNewCluster(ctx, r.restoredTail, command); err != nil {
-			return problem.Errorf(problem.InvalidRequest, "%v", err)
+	if !r.isAwaited() {
+		if c.tieredLog.GetClusterID().IsZero() {
+			return nil
 		}
+		return c.tieredLog.completeSuccession(ctx, command.AcceptsLoss, true)
+	}
+	if err := r.checkOrder(ctx, command); err != nil {
+		return problem.Errorf(problem.InvalidRequest, "%v", err)
 	}
 	c.logger.Info("an operator ordered the creation of a cluster")
 	c.applyInput(func(now clock.Instant) { c.replica.HoldBootstrap(now, false) })
-	return nil
+	// A program that uses client.SendClusterCommand may send one order to each empty voter.
+	if !command.IsRepeated && !r.isRestored {
+		return nil
+	}
+	if !r.waitForFormation(ctx) || !r.isRestored {
+		return nil
+	}
+	return c.tieredLog.completeSuccession(ctx, command.AcceptsLoss, false)
+}
+
+func (r *creation) checkOrder(ctx context.Context, command service.ClusterCommand) error {
+	switch archiver := r.consensus.tieredLog.archiver; {
+	case !r.pinnedID.IsZero():
+		return fmt.Errorf(pinnedVoterWarning, r.pinnedID)
+	case archiver == nil:
+		return archive.ReadRestoredStart(r.restoredTail).CheckWithoutArchive(command)
+	default:
+		return cmp.Or(archiver.CheckNewCluster(ctx, r.restoredTail, command), ctx.Err())
+	}
+}
+
+// waitForFormation holds the bootstrap again, at the latest after creationOrderDuration.
+func (r *creation) waitForFormation(ctx context.Context) (hasFormed bool) {
+	c := r.consensus
+	defer c.applyInput(func(now clock.Instant) { c.replica.HoldBootstrap(now, true) })
+	ctx, cancel := context.WithTimeout(ctx, creationOrderDuration)
+	defer cancel()
+	_, err := c.waitUntil(ctx, func(summary *raft.Summary) bool { return summary.Phase != raft.PhaseBootstrapping })
+	return err == nil
 }
 
 func (r *creation) isAwaited() bool {

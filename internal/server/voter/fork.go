@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -27,7 +28,8 @@ import (
 //  1. It stores the order in forkFileName, and restarts within its process.
 //  2. Before it opens its store, it gives the directory the new ID and addresses.
 //  3. It recovers together with all other voters; see raft.HardState.Fork.
-//  4. It commits the lineage, unless another voter has, and removes the file.
+//  4. It commits the lineage, unless another voter has.
+//  5. With --supersede, the command has the leader complete the succession. The voter then removes the file.
 
 // forkFileName is a checksummed file with a service.Fork in JSON.
 const forkFileName = "fork"
@@ -47,6 +49,8 @@ type forker struct {
 	// isHeld keeps the voter from elections, uploads and its peers. It is immutable.
 	isHeld         bool
 	hasLostBatches bool
+	// lacksLineage is true from step 2 until this voter's state has the result of step 4.
+	lacksLineage atomic.Bool
 
 	mutex sync.Mutex
 	// order is service.ForkStatus.Order.
@@ -98,6 +102,7 @@ func newForker(config member.Config, c *consensus, image raft.DiskImage, retaine
 			return nil, err
 		}
 	}
+	f.lacksLineage.Store(f.order != nil)
 	f.isHeld = config.AwaitsFork && f.order == nil && image.State.IsEstablished && !retained.hasServed
 	return f, nil
 }
@@ -105,6 +110,8 @@ func newForker(config member.Config, c *consensus, image raft.DiskImage, retaine
 func (f *forker) getEndpoint() service.Endpoint {
 	return service.Endpoint{Name: f.config.Name, Address: f.config.AdvertiseAddress}
 }
+
+func (f *forker) hasCommittedLineage() bool { return !f.lacksLineage.Load() }
 
 func (f *forker) getOrder() *service.Fork {
 	f.mutex.Lock()
@@ -179,18 +186,22 @@ func (f *forker) checkParent(ctx context.Context, order service.Fork, lineage ar
 			return archive.NewRunningParentError(lineage.ParentID, "a voter answers at "+address)
 		}
 	}
-	if c.tieredLog.archiver == nil {
-		return nil
+	if c.tieredLog.archiver != nil {
+		// The fork keeps the most up-to-date log, so the loss that another voter finds is none.
+		last := c.tieredLog.LogPosition()
+		return c.tieredLog.archiver.CheckParent(ctx, lineage, last.Index != order.LastIndex || last.EndOffset != order.EndOffset)
 	}
-	if err := c.tieredLog.archiver.CheckSuccessor(ctx, lineage); err != nil {
-		return err
+	if lineage.Purpose == archive.PurposeSupersede && len(c.tieredLog.ListState(archive.StateKey)) > 0 {
+		return archive.NewArchiveRequiredError(lineage.ParentID)
 	}
-	return c.tieredLog.archiver.CheckForkEnd(ctx, lineage, order.LastIndex)
+	return nil
 }
 
 func buildLineage(order service.Fork) (archive.Lineage, error) {
 	parentID, clusterID, err := parseForkIDs(order)
-	return archive.Lineage{ClusterID: clusterID, ParentID: parentID, ForkOffset: order.EndOffset, Purpose: archive.Purpose(order.Purpose)}, err
+	return archive.Lineage{
+		ClusterID: clusterID, ParentID: parentID, ForkOffset: order.EndOffset, Purpose: archive.Purpose(order.Purpose), PlannedEndOffset: order.CommitEndOffset,
+	}, err
 }
 
 // acceptOrder is step 1.
@@ -210,22 +221,31 @@ func (f *forker) acceptOrder(order service.Fork) error {
 	return nil
 }
 
-// commitLineage is step 4.
+// commitLineage is step 4, and the end of step 5.
 func (f *forker) commitLineage(ctx context.Context) {
 	order := f.getOrder()
 	if order == nil {
 		return
 	}
 	lineage, _ := buildLineage(*order) // applyStoredFork has parsed it.
-	write := lineage.BuildWrite()
+	clusterID := lineage.ClusterID
+	if lineage.Purpose == archive.PurposeSupersede && f.consensus.tieredLog.archiver != nil {
+		lineage.ClusterID = event.ClusterID{}
+	}
 	for notify.Sleep(ctx, forkPollInterval) {
-		if entries, _ := f.consensus.state.List(write.Key); len(entries) > 0 && slices.Equal(entries[0].Value, write.Value) {
+		entry, _ := f.consensus.state.Get(archive.LineageKey)
+		stored, _ := archive.DecodeLineage(entry.Value) // The parent may have none.
+		isCommitted := stored.ParentID == lineage.ParentID
+		switch f.lacksLineage.Store(!isCommitted); {
+		case isCommitted && stored.ClusterID == clusterID:
 			if err := vfs.RemoveIfExists(vfs.OS, getForkPath(f.config)); err != nil {
 				f.config.Logger.Warn("cannot remove the record of a completed fork", "error", err)
 			}
 			return
-		}
-		if f.consensus.getSummary().IsServing {
+		case !isCommitted && f.consensus.getSummary().IsServing:
+			// The condition keeps a late write from undoing step 5.
+			write := lineage.BuildWrite()
+			write.Condition = event.StateCondition{Key: write.Key, Version: entry.Version}
 			_, _ = f.consensus.tieredLog.WriteState(ctx, write) // The next iteration repeats it.
 		}
 	}

@@ -99,6 +99,10 @@ const (
 const (
 	// forkPollInterval is how often a forked voter checks whether the lineage has been committed.
 	forkPollInterval = 10 * time.Millisecond
+	// creationOrderDuration is how long one request of `quorlog cluster create` lets the voter form a cluster. The command then repeats it, with its checks.
+	creationOrderDuration = time.Second
+	// successionLeaderTimeout is how long such a request waits for the new cluster's first leader.
+	successionLeaderTimeout = 5 * time.Second
 	// creationNoticeDelay lets a wiped voter join its cluster before it logs that it has none.
 	creationNoticeDelay = time.Second
 	// finalUploadTimeout bounds how long a slow or hung archive delays the exit.

@@ -24,13 +24,18 @@ type TimeAdvancer struct {
 	lastWriteTime time.Time
 }
 
+var timeAdvanceCondition = event.StateCondition{Key: CursorPrefix, Version: math.MaxUint64}
+
+// IsTimeAdvance reports whether write is that of AdvanceLogTime, which changes no entry.
+func IsTimeAdvance(write event.StateWrite) bool { return write.Condition == timeAdvanceCondition }
+
 // AdvanceLogTime commits a write whose condition never holds, so that only its batch's timestamp has an effect.
 // Concurrent callers share one write.
 func (a *TimeAdvancer) AdvanceLogTime(ctx context.Context) error {
 	results := a.writes.DoChan("", func() (any, error) {
 		time.Sleep(minAdvanceInterval - time.Since(a.lastWriteTime))
 		a.lastWriteTime = time.Now()
-		return a.State.WriteState(context.WithoutCancel(ctx), service.StateWrite{Key: CursorPrefix, Condition: event.StateCondition{Key: CursorPrefix, Version: math.MaxUint64}})
+		return a.State.WriteState(context.WithoutCancel(ctx), service.StateWrite{Key: CursorPrefix, Condition: timeAdvanceCondition})
 	})
 	select {
 	case result := <-results:

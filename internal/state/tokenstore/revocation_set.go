@@ -68,6 +68,42 @@ func (s RevocationSet) addEntries(entries []service.StateEntry) {
 	}
 }
 
+// AuthoritySet has the names that `quorlog init` gave to the credentials of listed tokens, as auth.Claims.Cluster.
+type AuthoritySet map[string]bool
+
+// AddBatch adds the authorities of the tokens that batch lists.
+func (s AuthoritySet) AddBatch(batch event.Batch) {
+	records, _ := batch.DecodeControlRecords() // The replicated state reports malformed records.
+	for _, record := range records {
+		s.addEntry(record.Key, record.Value)
+	}
+}
+
+// AddState adds the authorities of the tokens that machine lists.
+func (s AuthoritySet) AddState(machine *logstate.Machine) {
+	for _, entry := range machine.List(keyPrefix) {
+		s.addEntry(entry.Key, entry.Value)
+	}
+}
+
+func (s AuthoritySet) addEntry(key string, value []byte) {
+	if !strings.HasPrefix(key, keyPrefix) {
+		return
+	}
+	if record, err := decodeRecord(value); err == nil && record.Cluster != "" {
+		s[record.Cluster] = true
+	}
+}
+
+// Merge adds the revocations of other.
+func (s RevocationSet) Merge(other RevocationSet) {
+	for key, value := range other {
+		if value != nil || s[key] == nil {
+			s[key] = value
+		}
+	}
+}
+
 // ListWrites returns the writes that add the revocations to machine, sorted by key. The quota can
 // refuse only those of unlisted tokens, which members do not accept.
 func (s RevocationSet) ListWrites(machine *logstate.Machine) (writes []event.StateWrite) {

@@ -212,7 +212,7 @@ func (f *Forwarder[Token]) GetLeadership() service.Leadership {
 		leadership.Leader, leadership.HasQuorum = f.router.leader, true
 	}
 	if conn := f.router.findConn(f.route.voter); conn != nil {
-		leadership.IsLinkCongested = conn.view.IsLinkCongested
+		leadership.IsLinkCongested, leadership.IsSuperseded = conn.view.IsLinkCongested, conn.view.IsSuperseded
 	}
 	return leadership
 }

@@ -173,6 +173,7 @@ func (s *Server) refreshLatest() {
 func (s *Server) sendLatest(conn *transport.Conn) {
 	latest := s.latest
 	latest.IsBusy = latest.IsBusy && s.isMetered(conn)
+	latest.IsSuperseded = latest.IsSuperseded && conn.Version() >= wire.Version5
 	if conn.Version() < wire.Version4 {
 		latest.assignments = ""
 	} else {

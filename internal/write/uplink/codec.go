@@ -28,7 +28,7 @@ import (
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit log position |
 //	                              busy bool | leader silent bool | commit stalled bool |
-//	                              feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool |
+//	                              feature level u8 | voter addresses bytes, NAME=ADDRESS,... | flags u8 |
 //	                              from wire version 3, and only from a verified voter: incarnation nonce u64
 //	                clock         time u64 (before each announcement, from wire version 4; see voterClock)
 //	                probe         time u64 | round trip ns uvarint | peers' round trip ns uvarint | slow bool
@@ -82,6 +82,13 @@ type announcement struct {
 	forward.Announcement
 }
 
+// The flags of an announcement.
+const (
+	flagLinkCongested uint8 = 1 << iota
+	// flagSuperseded needs wire.Version5.
+	flagSuperseded
+)
+
 func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
 	a.clusterID.Encode(encoder)
 	encoder.PutUvarint(uint64(a.Term))
@@ -94,7 +101,14 @@ func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
 	if a.featureLevel != 0 {
 		encoder.PutUint8(uint8(a.featureLevel))
 		encoder.PutString(a.voterAddresses)
-		encoder.PutBool(a.IsLinkCongested)
+		var flags uint8
+		if a.IsLinkCongested {
+			flags |= flagLinkCongested
+		}
+		if a.IsSuperseded {
+			flags |= flagSuperseded
+		}
+		encoder.PutUint8(flags)
 		if a.incarnationNonce != 0 || a.assignments != "" {
 			encoder.PutUint64(a.incarnationNonce)
 			encoder.PutRaw([]byte(a.assignments))
@@ -116,7 +130,12 @@ func decodeAnnouncement(payload []byte) (announcement, error) {
 		if decoded.featureLevel = wire.FeatureLevel(decoder.ReadUint8()); !decoded.featureLevel.IsSupported() {
 			decoder.Failf("the cluster has feature level %d, expected 1 to %d", decoded.featureLevel, wire.MaxFeatureLevel)
 		}
-		decoded.voterAddresses, decoded.IsLinkCongested = decoder.ReadString(), decoder.ReadBool()
+		decoded.voterAddresses = decoder.ReadString()
+		flags := decoder.ReadUint8()
+		if flags > flagLinkCongested|flagSuperseded {
+			decoder.Failf("the announcement has the unknown flags %#x", flags)
+		}
+		decoded.IsLinkCongested, decoded.IsSuperseded = flags&flagLinkCongested != 0, flags&flagSuperseded != 0
 		if decoder.Len() > 0 {
 			decoded.incarnationNonce = decoder.ReadUint64()
 			if decoded.assignments = string(payload[len(payload)-decoder.Len():]); decoded.assignments != "" {

@@ -40,7 +40,7 @@ func fuzzCodec[Message any](f *testing.F, encode func(*wire.Encoder, Message), d
 func FuzzDecodeAnnouncement(f *testing.F) {
 	fuzzCodec(f, encodeAnnouncement, decodeAnnouncement,
 		announcement{}, announcement{testClusterID, wire.FeatureLevel2, "a=host:1", 9, "", forward.Announcement{
-			Leadership: service.Leadership{Term: 7, Leader: "a", HasQuorum: true, Commit: exampleLogPosition}, IsBusy: true,
+			Leadership: service.Leadership{Term: 7, Leader: "a", HasQuorum: true, IsSuperseded: true, Commit: exampleLogPosition}, IsBusy: true,
 		}})
 }
 

@@ -112,7 +112,7 @@ func (s *selection) buildLineage(purpose archive.Purpose, plan *Result) archive.
 	lineage := archive.Lineage{ParentID: s.clusterID, ForkOffset: plan.EndOffset, Purpose: purpose}
 	if purpose == archive.PurposeSupersede {
 		lineage.EarlierSuccessorIDs = s.listSuccessors()
-		lineage.PlannedEndOffset = max(plan.AvailableEndOffset, s.manifests[s.clusterID].GetEndOffset())
+		lineage.PlannedEndOffset = max(plan.ProvenEndOffset, s.manifests[s.clusterID].GetEndOffset())
 		lineage.SearchedIndex = max(s.provenEndIndex, s.listings[s.clusterID].GetEndIndex(), s.manifests[s.clusterID].LastObject.EndIndex)
 	}
 	return lineage

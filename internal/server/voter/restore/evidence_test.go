@@ -140,7 +140,10 @@ func TestVerifyReportsMissingFilesOfARestoredDirectory(t *testing.T) {
 }
 
 func buildTokenWrite(id byte, isRevoked bool) event.StateWrite {
-	claims := auth.Claims{ID: auth.TokenID{id}, Name: "contractor", Scopes: []auth.Scope{auth.ScopeAdmin}}
+	return buildClaimsWrite(auth.Claims{ID: auth.TokenID{id}, Name: "contractor", Scopes: []auth.Scope{auth.ScopeAdmin}}, isRevoked)
+}
+
+func buildClaimsWrite(claims auth.Claims, isRevoked bool) event.StateWrite {
 	encoder := wire.Encoder{Buffer: []byte{byte(claims.GetVersion())}}
 	encoder.PutBool(isRevoked)
 	claims.Encode(&encoder)

@@ -112,7 +112,7 @@ func (s *selection) finishOutput(ctx context.Context, reader *archive.Reader, co
 	if built.state.LogPosition().Index == 0 {
 		return fmt.Errorf("no copy has the start of the log of cluster %s; add the voters' --archive, or another --source", s.clusterID)
 	}
-	if err := s.readOtherObjects(ctx, reader); err != nil {
+	if err := s.readOtherObjects(ctx, reader, built.state); err != nil {
 		return err
 	}
 	if result.LaterRevocationCount, err = built.addRevocations(); err != nil {

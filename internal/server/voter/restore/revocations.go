@@ -8,6 +8,8 @@ import (
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
@@ -24,8 +26,8 @@ func (s *selection) readRemainingBatches(ctx context.Context) error {
 }
 
 // readOtherObjects reads the objects that no source has read, for their revocations. A token that another
-// cluster or history with the same start has revoked is as compromised in the selected one.
-func (s *selection) readOtherObjects(ctx context.Context, reader *archive.Reader) error {
+// cluster or history with the same start has revoked is as compromised in the selected one, whose state is restored.
+func (s *selection) readOtherObjects(ctx context.Context, reader *archive.Reader, restored *logstate.Machine) error {
 	scannedKeys := map[string]bool{}
 	for _, key := range s.origin.skippedKeys {
 		scannedKeys[key] = true
@@ -35,32 +37,71 @@ func (s *selection) readOtherObjects(ctx context.Context, reader *archive.Reader
 			scannedKeys[key] = true
 		}
 	}
+	found := map[event.ClusterID]clusterTokens{}
 	for clusterID, listing := range s.listings {
+		tokens := clusterTokens{revocations: tokenstore.RevocationSet{}, authorities: tokenstore.AuthoritySet{}}
+		found[clusterID] = tokens
 		isRelated, err := s.maySharePrefix(ctx, reader, clusterID)
 		// ScanListedObjects reads the other objects, and reports the denied ones.
 		if err == nil && isRelated || objectstore.IsAccessDenied(err) {
 			var deniedKeys []string
-			deniedKeys, err = reader.ScanListedObjects(ctx, listing, scannedKeys, s.revocations.AddBatch)
+			deniedKeys, err = reader.ScanListedObjects(ctx, listing, scannedKeys, func(batch event.Batch) {
+				tokens.revocations.AddBatch(batch)
+				tokens.authorities.AddBatch(batch)
+			})
 			s.deniedKeys = append(s.deniedKeys, deniedKeys...)
 		}
 		if err == nil && isRelated {
-			err = s.readTrimmedRevocations(ctx, reader, clusterID)
+			err = s.readTrimmedRevocations(ctx, reader, clusterID, tokens)
 		}
 		if err != nil {
 			return fmt.Errorf("search the objects of cluster %s for token revocations: %w", clusterID, err)
 		}
 	}
+	ownAuthorities := tokenstore.AuthoritySet{}
+	ownAuthorities.AddState(restored)
+	for clusterID, tokens := range found {
+		if !s.hasOtherCredentials(clusterID, found, ownAuthorities) {
+			s.revocations.Merge(tokens.revocations)
+		}
+	}
 	return nil
 }
 
+// clusterTokens is what the objects of one cluster state about tokens.
+type clusterTokens struct {
+	revocations tokenstore.RevocationSet
+	authorities tokenstore.AuthoritySet
+}
+
+// hasOtherCredentials reports whether clusterID descends from a copy with separate credentials, such as a staging copy, whose admins have
+// no right to revoke the selected cluster's tokens. Each token command lists its admin's token, so such a copy shows another authority.
+func (s *selection) hasOtherCredentials(clusterID event.ClusterID, found map[event.ClusterID]clusterTokens, ownAuthorities tokenstore.AuthoritySet) bool {
+	productionIDs := append(s.listSuccessors(), s.clusterID)
+	// The count bounds a cycle of manifests.
+	for range len(found) {
+		if len(ownAuthorities) == 0 || slices.Contains(productionIDs, clusterID) {
+			return false
+		}
+		for authority := range found[clusterID].authorities {
+			if !ownAuthorities[authority] {
+				return true
+			}
+		}
+		clusterID, _ = event.ParseClusterID(s.manifests[clusterID].ParentID) // It is zero if there is none.
+	}
+	return false
+}
+
 // readTrimmedRevocations takes those of a cluster that has deleted objects from its checkpoint.
-func (s *selection) readTrimmedRevocations(ctx context.Context, reader *archive.Reader, clusterID event.ClusterID) error {
+func (s *selection) readTrimmedRevocations(ctx context.Context, reader *archive.Reader, clusterID event.ClusterID, tokens clusterTokens) error {
 	if s.manifests[clusterID].Expired.EndIndex == 0 {
 		return nil
 	}
 	state, err := reader.ReadListedState(ctx, s.listings[clusterID])
 	if state != nil {
-		s.revocations.AddState(state)
+		tokens.revocations.AddState(state)
+		tokens.authorities.AddState(state)
 	} else if objectstore.IsAccessDenied(err) {
 		s.deniedKeys, err = append(s.deniedKeys, s.manifests[clusterID].Checkpoint.Key), nil
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
@@ -19,7 +20,10 @@ import (
 
 func TestRevocationsOfOtherHistoriesAreKept(t *testing.T) {
 	t.Parallel()
-	shared := appendStateWrite(buildLog(2), buildTokenWrite(1, false))
+	appendAdminToken := func(log []event.Batch, authority string) []event.Batch {
+		return appendStateWrite(slices.Clone(log), buildClaimsWrite(auth.Claims{ID: auth.TokenID{2, authority[0]}, Name: "admin", Scopes: []auth.Scope{auth.ScopeAdmin}, Cluster: authority}, false))
+	}
+	shared := appendStateWrite(appendAdminToken(buildLog(2), "production"), buildTokenWrite(1, false))
 	revoking := appendStateWrite(extendLog(shared, 1, 1, 99, "other"), buildTokenWrite(1, true))
 	selected, successorID := extendLog(shared, 2, 3, 99, "selected"), deriveSuccessorID(2, testClusterID, shared)
 	// Each function adds the selected history and another one to config.Store, whose objects have shared, or to config.SourceDirectories.
@@ -58,6 +62,12 @@ func TestRevocationsOfOtherHistoriesAreKept(t *testing.T) {
 			uploadCluster(t, config.Store, testClusterID, "a", catalog, revoking[len(shared):])
 			config.Preferred = []string{path.Base(uploadCluster(t, config.Store, testClusterID, "a", catalog, selected[len(shared):]).GetLast().GetKey())}
 		}, 1},
+		"copy with the same credentials": {func(t *testing.T, config *Config, catalog archive.Catalog) {
+			uploadCluster(t, config.Store, successorID, "x", catalog, appendAdminToken(revoking, "production")[len(shared):])
+		}, 1},
+		"copy with other credentials": {func(t *testing.T, config *Config, catalog archive.Catalog) {
+			uploadCluster(t, config.Store, successorID, "x", catalog, appendAdminToken(revoking, "staging")[len(shared):])
+		}, 0},
 		"unrelated cluster": {func(t *testing.T, config *Config, _ archive.Catalog) {
 			unrelated := extendLog(nil, 1, 2, 99, "unrelated")
 			uploadCluster(t, config.Store, deriveSuccessorID(3, event.ClusterID{3}, unrelated), "x", archive.Catalog{}, appendStateWrite(slices.Clone(unrelated), buildTokenWrite(1, true)))

@@ -14,6 +14,9 @@ type controlRecords struct {
 	queue sequencer.ControlQueue
 }
 
+// IsLeader reports whether this voter orders appends. The first batch of its term is then in Config.Log.
+func (p *Pipeline) IsLeader() bool { return p.inbox.isLeader() }
+
 // SubmitControlRecord never blocks. An accepted record may still be lost with the term.
 func (p *Pipeline) SubmitControlRecord(record event.ControlRecord) error {
 	if !p.inbox.isLeader() {
