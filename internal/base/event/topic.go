@@ -1,6 +1,8 @@
 package event
 
 import (
+	"slices"
+
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
@@ -32,8 +34,13 @@ func ValidateTopic(name string) error {
 // IsReservedTopic reports whether name is that of one of Kafka's internal topics, which tools read in Kafka's own formats. No such
 // topic is created. It decides the replicated state, so a change needs a new feature level.
 func IsReservedTopic(name string) bool {
-	return name == "__consumer_offsets" || name == "__transaction_state" || name == "__share_group_state" || name == "__cluster_metadata"
+	return slices.Contains(reservedTopics[:], name)
 }
+
+var reservedTopics = [...]string{"__consumer_offsets", "__transaction_state", "__share_group_state", "__cluster_metadata"}
+
+// ReservedTopicCount is the number of names for which IsReservedTopic is true.
+const ReservedTopicCount = len(reservedTopics)
 
 // topicPartition is an event's topic and the partition that its producer chose.
 //

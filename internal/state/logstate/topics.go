@@ -47,16 +47,69 @@ func DecodeTopic(entry service.StateEntry) (service.Topic, error) {
 
 // registerTopics creates the topics whose first event is in batch, while fewer than event.MaxAutomaticTopics exist.
 func (m *Machine) registerTopics(batch event.Batch) {
+	listedCount := 0
 	for name := range batch.IterateTopics {
-		if m.featureLevel >= wire.FeatureLevel4 && event.IsReservedTopic(name) {
-			continue
+		m.recordTopicName(name, batch)
+		listedCount++
+	}
+	if listedCount >= event.MaxAutomaticTopics && m.featureLevel >= wire.FeatureLevel5 {
+		m.recordUnlistedTopics(batch)
+	}
+}
+
+// recordUnlistedTopics takes a batch whose list of topics is full. Its summary has the other names, and without one only its events do.
+func (m *Machine) recordUnlistedTopics(batch event.Batch) {
+	if len(m.summary.Topics) >= event.MaxAutomaticTopics {
+		for _, unlisted := range m.summary.Topics[event.MaxAutomaticTopics:] {
+			m.recordTopicName(unlisted.Topic, batch)
 		}
-		if _, exists := m.entries[TopicPrefix+name]; exists {
-			continue
+		return
+	}
+	for record, err := range batch.Records(batch.FirstOffset(), batch.EndOffset()) {
+		if err != nil {
+			m.unregisteredTopics.addAllNames()
+			return
+		} else if record.Topic != "" {
+			m.recordTopicName(record.Topic, batch)
 		}
-		if !m.registerTopic(name, batch) && m.featureLevel >= wire.FeatureLevel4 {
-			m.unregisteredTopics.addName(name)
-		}
+	}
+}
+
+// recordTopicName registers the topic of an event in batch, or else adds it to unregisteredTopics.
+func (m *Machine) recordTopicName(name string, batch event.Batch) {
+	if m.featureLevel >= wire.FeatureLevel4 && event.IsReservedTopic(name) {
+		return
+	}
+	if _, exists := m.entries[TopicPrefix+name]; exists {
+		return
+	}
+	if m.registerTopic(name, batch) {
+		m.coverUnregisteredEvents(TopicPrefix+name, batch.FirstOffset())
+	} else if m.featureLevel >= wire.FeatureLevel4 {
+		m.unregisteredTopics.addName(name)
+	}
+}
+
+// recordTopicsOfLevel4 follows the rise to feature level 5. Earlier levels have not recorded the topics that a batch's list omitted.
+// A batch with a full list has registered all names but the reserved ones, or has failed to register one.
+func (m *Machine) recordTopicsOfLevel4() {
+	if m.usages[findNamespace(TopicPrefix)].keyCount >= event.MaxAutomaticTopics-event.ReservedTopicCount || len(m.unregisteredTopics) > 0 {
+		m.unregisteredTopics.addAllNames()
+	}
+}
+
+// coverUnregisteredEvents follows the creation of key. If that is a topic which may have events before countedFrom, it moves the topic's FirstOffset to 0.
+func (m *Machine) coverUnregisteredEvents(key string, countedFrom event.Offset) {
+	name, isTopic := strings.CutPrefix(key, TopicPrefix)
+	if !isTopic || m.featureLevel < wire.FeatureLevel5 || !m.unregisteredTopics.mayContain(name) {
+		return
+	}
+	entry := m.entries[key]
+	if created, err := DecodeTopic(entry); err == nil {
+		created.FirstOffset = 0
+		entry.Value = EncodeTopic(created)
+		m.storeEntry(entry, false) // The value does not grow, so no quota refuses it.
+		m.startCounting(key, countedFrom)
 	}
 }
 

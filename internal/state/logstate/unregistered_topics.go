@@ -14,7 +14,7 @@ import (
 const unregisteredTopicBytes = 8 << 10
 
 // unregisteredTopics has a bit for the hash of each topic with an event that could not register it, from feature level 4 on.
-// It is empty until the first, and full if the registry was full before that level.
+// It is empty until the first, and full if an earlier level may have left a name unrecorded.
 type unregisteredTopics []byte
 
 func locateTopicBit(name string) (index uint64, mask byte) {
@@ -32,14 +32,18 @@ func (u *unregisteredTopics) addName(name string) {
 
 func (u *unregisteredTopics) addAllNames() { *u = bytes.Repeat([]byte{0xff}, unregisteredTopicBytes) }
 
+func (u unregisteredTopics) mayContain(name string) bool {
+	index, mask := locateTopicBit(name)
+	return len(u) > 0 && u[index]&mask != 0
+}
+
 // forbidsWrite reports whether write creates a versioned topic that may have events already, which would have no versions.
 func (u unregisteredTopics) forbidsWrite(write event.StateWrite) bool {
 	if len(u) == 0 || !strings.HasPrefix(write.Key, TopicPrefix) {
 		return false
 	}
 	created, err := DecodeTopic(service.StateEntry{Key: write.Key, Value: write.Value})
-	index, mask := locateTopicBit(created.Name)
-	return err == nil && created.IsVersioned && u[index]&mask != 0
+	return err == nil && created.IsVersioned && u.mayContain(created.Name)
 }
 
 func decodeUnregisteredTopics(decoder *wire.Decoder) unregisteredTopics {

@@ -112,8 +112,8 @@ func (r *Registry) getOrInsertTopic(ctx context.Context, requested service.Topic
 	case errors.Is(err, problem.VersionConflict):
 		if registered, err = r.GetTopic(ctx, requested.Name); errors.Is(err, problem.NotFound) && requested.IsVersioned {
 			err = problem.Errorf(problem.VersionConflict, "topic %q cannot be versioned, because the log may have events of it from beyond the %d automatic topics; use another name, "+
-				"or another cluster if this one had that many topics before feature level 4",
-				requested.Name, event.MaxAutomaticTopics)
+				"or another cluster if this one had %d topics or more before feature level 5",
+				requested.Name, event.MaxAutomaticTopics, event.MaxAutomaticTopics-event.ReservedTopicCount)
 		}
 	case errors.Is(err, problem.TooLarge):
 		err = problem.Errorf(problem.TooLarge, "topic %q exceeds the limit, which is %d topics for automatic creation, and %d in %d bytes for `quorlog topics create`",
