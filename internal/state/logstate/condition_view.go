@@ -22,6 +22,8 @@ type ConditionView struct {
 	hasRuns         bool
 	// getClusterID is nil unless a Replica has published the view. A leader knows its cluster's ID.
 	getClusterID func() event.ClusterID
+	// reservations is set with getClusterID. Unlike the rest, it is current and not replicated.
+	reservations *reservationTable
 }
 
 // GetConditionView returns the view at LogPosition.
@@ -72,7 +74,7 @@ func (r *Replica) GetConditionView() *ConditionView { return r.conditionView.Loa
 
 func (r *Replica) publishConditionViewLocked() {
 	view := r.machine.GetConditionView()
-	view.getClusterID = r.config.GetClusterID
+	view.getClusterID, view.reservations = r.config.GetClusterID, &r.reservations
 	r.conditionView.Store(view)
 }
 

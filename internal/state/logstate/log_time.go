@@ -16,6 +16,9 @@ import (
 // minAdvanceInterval bounds the batches that a member's readers can add to the log.
 const minAdvanceInterval = 250 * time.Millisecond
 
+// ineffectiveWrite has a condition that never holds, so its result is problem.VersionConflict.
+var ineffectiveWrite = service.StateWrite{Key: CursorPrefix, Condition: event.StateCondition{Key: CursorPrefix, Version: math.MaxUint64}}
+
 // TimeAdvancer gives an idle log a current timestamp. It is safe for concurrent use.
 type TimeAdvancer struct {
 	State *Client
@@ -24,18 +27,16 @@ type TimeAdvancer struct {
 	lastWriteTime time.Time
 }
 
-var timeAdvanceCondition = event.StateCondition{Key: CursorPrefix, Version: math.MaxUint64}
+// IsTimeAdvance reports whether write is that of AdvanceLogTime or of a reservation, which changes no entry.
+func IsTimeAdvance(write event.StateWrite) bool { return write.Condition == ineffectiveWrite.Condition }
 
-// IsTimeAdvance reports whether write is that of AdvanceLogTime, which changes no entry.
-func IsTimeAdvance(write event.StateWrite) bool { return write.Condition == timeAdvanceCondition }
-
-// AdvanceLogTime commits a write whose condition never holds, so that only its batch's timestamp has an effect.
+// AdvanceLogTime commits ineffectiveWrite, so that only its batch's timestamp has an effect.
 // Concurrent callers share one write.
 func (a *TimeAdvancer) AdvanceLogTime(ctx context.Context) error {
 	results := a.writes.DoChan("", func() (any, error) {
 		time.Sleep(minAdvanceInterval - time.Since(a.lastWriteTime))
 		a.lastWriteTime = time.Now()
-		return a.State.WriteState(context.WithoutCancel(ctx), service.StateWrite{Key: CursorPrefix, Condition: timeAdvanceCondition})
+		return a.State.WriteState(context.WithoutCancel(ctx), ineffectiveWrite)
 	})
 	select {
 	case result := <-results:

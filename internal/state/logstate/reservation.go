@@ -2,6 +2,7 @@ package logstate
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"strings"
@@ -16,7 +17,8 @@ import (
 )
 
 // A ticket is stale once its key has changed, so a writer that is further away than the time between another's writes never
-// succeeds. It therefore reserves the key: the leader delays the other writes of that key until the reserved one is decided.
+// succeeds. It therefore reserves the key: the leader delays the other writes of that key, and the appends that move
+// its cursor, until the reserved write is decided.
 // Reservations are only in the leader's memory, and no promise depends on them. See journal/decisions/cursor-reservations.md.
 const (
 	// maxReservationDuration leaves a delayed write half of its timeout.
@@ -47,7 +49,24 @@ func (s Server) serveReservation(ctx context.Context, decoder *wire.Decoder) ([]
 		return nil, problem.Convert(err, problem.InvalidRequest)
 	}
 	s.Replica.reservations.reserveKey(ctx, key, nonce, duration)
+	// The moves that were ordered before the reservation precede this record, so a ticket that is issued afterwards covers them.
+	_, logPosition := s.Replica.GetFeatureLevel()
+	barrier := event.ControlRecord{Ticket: event.IdempotencyToken{Nonce: rand.Uint64(), BaseIndex: logPosition.Index}, StateWrite: ineffectiveWrite}
+	if _, err := s.serveWrite(ctx, barrier); !errors.Is(err, problem.VersionConflict) {
+		return nil, err
+	}
 	return []byte{}, nil
+}
+
+// IsReserved reports whether appends that move the cursor with key must wait.
+func (v *ConditionView) IsReserved(key string) bool {
+	if v.reservations == nil {
+		return false
+	}
+	v.reservations.mutex.Lock()
+	defer v.reservations.mutex.Unlock()
+	held, exists := v.reservations.byKey[key]
+	return exists && time.Now().Before(held.endTime)
 }
 
 type reservation struct {
@@ -65,11 +84,14 @@ type reservationTable struct {
 	writeCounts map[string]int
 }
 
-// reserveKey replaces any reservation of key, and waits until the writes that have already begun are decided.
+// reserveKey waits for the end of any other reservation of key, and then until the writes that have already begun are decided.
 func (t *reservationTable) reserveKey(ctx context.Context, key string, nonce uint64, duration time.Duration) {
-	now := time.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if !t.waitForTurnLocked(ctx, key, nonce) {
+		return
+	}
+	now := time.Now()
 	if maps.DeleteFunc(t.byKey, func(_ string, held reservation) bool { return now.After(held.endTime) }); t.byKey == nil {
 		t.byKey = map[string]reservation{}
 	} else if len(t.byKey) >= maxReservationCount {
@@ -86,10 +108,8 @@ func (t *reservationTable) reserveKey(ctx context.Context, key string, nonce uin
 func (t *reservationTable) beginWrite(ctx context.Context, record *event.ControlRecord) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for held := t.byKey[record.Key]; held.nonce != record.Ticket.Nonce && time.Now().Before(held.endTime); held = t.byKey[record.Key] {
-		if t.waitLocked(ctx, held.endTime); ctx.Err() != nil {
-			return problem.Errorf(problem.Overloaded, "other writes of the same key used up the timeout of this one")
-		}
+	if !t.waitForTurnLocked(ctx, record.Key, record.Ticket.Nonce) {
+		return problem.Errorf(problem.Overloaded, "other writes of the same key used up the timeout of this one")
 	}
 	if t.writeCounts == nil {
 		t.writeCounts = map[string]int{}
@@ -110,6 +130,16 @@ func (t *reservationTable) endWrite(record *event.ControlRecord) {
 		}
 		t.changed.Notify()
 	}
+}
+
+// waitForTurnLocked waits while a ticket without nonce has reserved key. It returns false if ctx ends first.
+func (t *reservationTable) waitForTurnLocked(ctx context.Context, key string, nonce uint64) bool {
+	for held := t.byKey[key]; held.nonce != nonce && time.Now().Before(held.endTime); held = t.byKey[key] {
+		if t.waitLocked(ctx, held.endTime); ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // waitLocked releases the mutex until the table changes, until endTime, or until ctx ends.

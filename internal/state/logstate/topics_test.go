@@ -98,3 +98,51 @@ func TestTopicWithEventsFromBeforeLevel4CannotBecomeVersioned(t *testing.T) {
 		m.commitRecords(expected, m.newRecord(TopicPrefix+"payments", EncodeTopic(service.Topic{PartitionCount: 1, IsVersioned: true})))
 	}
 }
+
+// commitWideBatch applies a batch whose list of topics is full with firstTopic and others, and so omits "payments".
+func (m *testMachine) commitWideBatch(firstTopic string) {
+	names := []string{firstTopic}
+	for number := range event.MaxAutomaticTopics - 1 {
+		names = append(names, fmt.Sprint("scans-", number))
+	}
+	m.commitEvents(append(names, "payments")...)
+}
+
+func TestTopicThatABatchDoesNotListKeepsItsEvents(t *testing.T) {
+	for _, firstTopic := range []string{"first", "__consumer_offsets"} {
+		for _, level := range []wire.FeatureLevel{wire.FeatureLevel4, wire.FeatureLevel5} {
+			for _, isCreatedByEvent := range []bool{false, true} {
+				m := newTestMachine(t)
+				m.raiseLevel(level)
+				m.commitWideBatch(firstTopic)
+				if _, exists := m.Get(TopicPrefix + "payments"); exists && level == wire.FeatureLevel4 {
+					t.Fatal("level 4 has registered the topic, which v0.4.0 does not")
+				}
+				m.raiseLevel(wire.FeatureLevel5)
+				createTopic := func(expected error, created service.Topic) {
+					record := m.newRecord(TopicPrefix+"payments", EncodeTopic(created))
+					record.Condition.Key = record.Key
+					m.commitRecords(expected, record)
+				}
+				createTopic(problem.VersionConflict, service.Topic{PartitionCount: 1, IsVersioned: true})
+				if isCreatedByEvent {
+					m.commitEvents("payments")
+				}
+				if _, exists := m.Get(TopicPrefix + "payments"); !exists {
+					createTopic(nil, service.Topic{PartitionCount: 1, FirstOffset: m.LogPosition().EndOffset})
+				}
+				entry, _ := m.Get(TopicPrefix + "payments")
+				if registered, err := DecodeTopic(entry); err != nil || registered.FirstOffset != 0 {
+					t.Errorf("after %q at level %d, the topic is %+v with the error %v, expected the first offset 0", firstTopic, level, registered, err)
+				}
+			}
+		}
+	}
+}
+
+func TestWideBatchLeavesOtherNamesForVersionedTopics(t *testing.T) {
+	m := newTestMachine(t)
+	m.raiseLevel(wire.FeatureLevel5)
+	m.commitWideBatch("first")
+	m.commitRecords(nil, m.newRecord(TopicPrefix+"ledger", EncodeTopic(service.Topic{PartitionCount: 1, IsVersioned: true})))
+}

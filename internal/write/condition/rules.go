@@ -94,6 +94,8 @@ func (c *Checker) checkCursorMove(move event.CursorMove, tokenName string, endOf
 		return Verdict{WaitIndex: unapplied.index}
 	case !exists:
 		return refuseAppend(problem.VersionConflict, "cursor %q does not exist, and an append moves only one that does; create it first", move.Name)
+	case c.view.IsReserved(key):
+		return Verdict{WaitIndex: c.baseIndex} // That batch is applied, so the append is checked again at the next poll.
 	case current.Owner != "" && tokenName != "" && current.Owner != tokenName:
 		return refuseAppend(problem.Forbidden, "cursor %q belongs to the token name %q, and this token is %q; use another cursor, or have an admin run `quorlog cursors set-owner`",
 			move.Name, current.Owner, tokenName)
