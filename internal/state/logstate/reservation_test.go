@@ -44,3 +44,18 @@ func TestReservationDelaysOnlyOtherWritesOfItsKey(t *testing.T) {
 		}
 	})
 }
+
+func TestReservationWaitsForTheEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table reservationTable
+		view, startTime := ConditionView{reservations: &table}, time.Now()
+		table.reserveKey(t.Context(), "a", 1, time.Second)
+		table.reserveKey(t.Context(), "a", 2, time.Second)
+		if elapsed := time.Since(startTime); elapsed != time.Second || !view.IsReserved("a") || view.IsReserved("b") {
+			t.Fatalf("the second reservation began after %v, expected 1s, and the table is %v", elapsed, table.byKey)
+		}
+		if time.Sleep(time.Second); view.IsReserved("a") {
+			t.Fatal("the reservation still holds moves after its duration")
+		}
+	})
+}
