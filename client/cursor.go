@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -95,48 +93,54 @@ func (c *Client) DeleteCursorIfUnused(ctx context.Context, current Cursor) error
 	return err
 }
 
-// writeCursor obtains the ticket itself. If the server did, one that was paused with an attempt
-// in its socket would issue a current ticket on resuming, and overwrite this client's later writes.
-func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (written Cursor, err error) {
-	ctx, cancel := c.applyTimeout(ctx, 0)
-	defer cancel()
-	hasUnknownAttempt := false
-	attempt := func(current *session) error {
-		if err := c.checkPosition(ctx, current, write.NextOffset); err != nil {
+// ReplaceCursorOwner is [Client.SetCursorOwner] for an existing cursor of any version. It keeps the position that a running reader saves meanwhile.
+func (c *Client) ReplaceCursorOwner(ctx context.Context, name, owner string) (written Cursor, err error) {
+	err = c.runCursorWrite(ctx, name, &ticketedWrite{reservedCursor: name, send: func(ctx context.Context, current *session, ticket event.IdempotencyToken) error {
+		var stored Cursor
+		if err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindGetCursor, Cursor: &service.CursorWrite{Name: name}}, &stored); err != nil {
 			return err
 		}
-		var contention service.TicketContention
-		for {
-			startTime := time.Now()
-			if write.Ticket == (event.IdempotencyToken{}) {
-				request := clientproto.Request{Kind: clientproto.KindTicket, Cursor: &write}
-				if current.conn.Version() >= wire.Version4 {
-					request.Reservation = contention.GetReservation(&write)
-				}
-				if err := current.requestDocument(ctx, request, &write.Ticket); err != nil {
-					return err
-				}
-			}
-			err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindWriteCursor, Cursor: &write}, &written)
-			if !errors.Is(err, problem.StaleTicket) {
-				// A conflict, like a stale ticket, is the result of all attempts with this ticket.
-				hasUnknownAttempt = !errors.Is(err, ErrVersionConflict) && (hasUnknownAttempt || !isRefusal(err))
-				return err
-			}
-			contention.RecordStaleAttempt(time.Since(startTime))
-			write.Ticket, hasUnknownAttempt = event.IdempotencyToken{}, false
+		write := service.CursorWrite{Name: name, NextOffset: stored.NextOffset, ExpectedVersion: &stored.Version, Owner: &owner, Ticket: ticket}
+		err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindWriteCursor, Cursor: &write}, &written)
+		if errors.Is(err, ErrVersionConflict) {
+			return problem.StaleTicket
 		}
+		return err
+	}})
+	return written, err
+}
+
+func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (written Cursor, err error) {
+	ticketed := ticketedWrite{
+		checkSession: func(ctx context.Context, current *session) error { return c.checkPosition(ctx, current, write.NextOffset) },
+		send: func(ctx context.Context, current *session, ticket event.IdempotencyToken) error {
+			write.Ticket = ticket
+			return current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindWriteCursor, Cursor: &write}, &written)
+		},
 	}
-	if err = service.ValidateCursorName(write.Name); err == nil {
-		err = c.runLeaderQuery(ctx, attempt)
+	// A conditional write conflicts with the other writers instead.
+	if write.ExpectedVersion == nil {
+		ticketed.reservedCursor = write.Name
+	}
+	err = c.runCursorWrite(ctx, write.Name, &ticketed)
+	return written, err
+}
+
+// runCursorWrite returns an error that matches either ErrRefused or ErrOutcomeUnknown.
+func (c *Client) runCursorWrite(ctx context.Context, name string, write *ticketedWrite) error {
+	ctx, cancel := c.applyTimeout(ctx, 0)
+	defer cancel()
+	err := service.ValidateCursorName(name)
+	if err == nil {
+		err = c.runLeaderQuery(ctx, func(current *session) error { return write.runAttempt(ctx, current) })
 	}
 	switch {
 	case err == nil:
-		return written, nil
-	case hasUnknownAttempt:
-		return Cursor{}, fmt.Errorf("%w: the write of cursor %q may have taken effect: %s", ErrOutcomeUnknown, write.Name, err.Error())
+		return nil
+	case write.hasUnknownAttempt:
+		return fmt.Errorf("%w: the write of cursor %q may have taken effect: %s", ErrOutcomeUnknown, name, err.Error())
 	}
-	return Cursor{}, fmt.Errorf("write of cursor %.255q %w: %w", write.Name, ErrRefused, err)
+	return fmt.Errorf("write of cursor %.255q %w: %w", name, ErrRefused, err)
 }
 
 func (c *Client) queryDocument(ctx context.Context, request clientproto.Request, document any) error {

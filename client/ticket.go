@@ -17,6 +17,8 @@ import (
 type ticketedWrite struct {
 	// send makes one attempt.
 	send func(ctx context.Context, current *session, ticket event.IdempotencyToken) error
+	// checkSession, unless nil, precedes the use of each session.
+	checkSession func(ctx context.Context, current *session) error
 	// reservedCursor, unless empty, is the cursor to reserve if other writes keep making the ticket stale.
 	reservedCursor string
 
@@ -26,13 +28,18 @@ type ticketedWrite struct {
 
 // runAttempt replaces the ticket only once no attempt with it can take effect.
 func (w *ticketedWrite) runAttempt(ctx context.Context, current *session) error {
+	if w.checkSession != nil {
+		if err := w.checkSession(ctx, current); err != nil {
+			return err
+		}
+	}
 	var contention service.TicketContention
 	for {
 		startTime := time.Now()
 		if w.ticket == (event.IdempotencyToken{}) {
 			request := clientproto.Request{Kind: clientproto.KindTicket, Cursor: &service.CursorWrite{Name: w.reservedCursor}}
 			if w.reservedCursor != "" && current.conn.Version() >= wire.Version4 {
-				request.Reservation = contention.GetReservation(request.Cursor)
+				request.Reservation = contention.GetReservation()
 			}
 			if err := current.requestDocument(ctx, request, &w.ticket); err != nil {
 				return err

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -24,22 +22,9 @@ func setCursorOwner(command *cobra.Command, cluster *client.Client, arguments []
 		return fmt.Errorf("cursor %q does not exist; create it with `quorlog cursors set`", name)
 	}
 	for index := range cursors {
-		if cursors[index].Cursor, err = replaceOwner(command.Context(), cluster, cursors[index].Cursor, owner); err != nil {
+		if cursors[index].Cursor, err = cluster.ReplaceCursorOwner(command.Context(), cursors[index].Name, owner); err != nil {
 			return err
 		}
 	}
 	return printCursors(command.OutOrStdout(), cursors)
-}
-
-// replaceOwner keeps the position that a running reader saves meanwhile.
-func replaceOwner(ctx context.Context, cluster *client.Client, current client.Cursor, owner string) (client.Cursor, error) {
-	for {
-		written, err := cluster.SetCursorOwner(ctx, current, owner)
-		if !errors.Is(err, client.ErrVersionConflict) {
-			return written, err
-		}
-		if current, err = cluster.GetCursor(ctx, current.Name); err != nil {
-			return current, err
-		}
-	}
 }

@@ -28,7 +28,7 @@ func (h *handler) serveTrim(response http.ResponseWriter, request *http.Request,
 			`and optionally "dry_run" and "pass_cursors", in at most %d bytes`, text, maxTrimBodyBytes)
 	}
 	return h.serveUnconditionalWrite(response, request, func(ctx context.Context) (any, error) {
-		return h.backend.TrimLog(ctx, body)
+		return h.backend.TrimLog(ctx, body, noClientTicket)
 	})
 }
 

@@ -17,7 +17,7 @@ const substituteRequestID = event.KafkaIDPrefix + "position"
 func (r *queryRunner) serveTrim(request *clientproto.Request) error {
 	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout)
 	defer cancel()
-	result, err := r.server.backend.TrimLog(ctx, *request.Trim)
+	result, err := r.server.backend.TrimLog(ctx, *request.Trim, request.GetTicket())
 	if err == nil {
 		r.sendDocument(request.ID, result)
 	}

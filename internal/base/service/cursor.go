@@ -87,14 +87,14 @@ func (c *TicketContention) RecordStaleAttempt(duration time.Duration) {
 	c.staleCount, c.lastDuration = c.staleCount+1, duration
 }
 
-// GetReservation returns the duration for ReserveTicket, or 0 for IssueTicket. A conditional write conflicts with the
-// other writers instead, and one with short attempts gets its turn by chance.
-func (c *TicketContention) GetReservation(write *CursorWrite) time.Duration {
-	const minStaleCount, minAttemptDuration = 2, 30 * time.Millisecond
-	if write.ExpectedVersion != nil || c.staleCount < minStaleCount || c.lastDuration < minAttemptDuration {
+// GetReservation returns the duration for ReserveTicket, or 0 for IssueTicket. A writer with short attempts
+// first tries to get its turn by chance. A reservation ends with its write, so the duration can be generous.
+func (c *TicketContention) GetReservation() time.Duration {
+	const maxSlowCount, maxShortCount, slowAttemptDuration, minReservation = 2, 8, 30 * time.Millisecond, 250 * time.Millisecond
+	if c.staleCount < maxSlowCount || c.staleCount < maxShortCount && c.lastDuration < slowAttemptDuration {
 		return 0
 	}
-	return 2 * c.lastDuration
+	return max(2*c.lastDuration, minReservation)
 }
 
 // ValidateCursorName applies the rules of request IDs.

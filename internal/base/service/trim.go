@@ -40,8 +40,8 @@ type PassedCursor = struct {
 
 // Trimmer removes a prefix of the log. Members other than voters return problem.InvalidRequest.
 type Trimmer interface {
-	// TrimLog can be repeated: a request at or before the start of the log removes nothing.
-	TrimLog(ctx context.Context, request TrimRequest) (TrimResult, error)
+	// TrimLog can be repeated: a request at or before the start of the log removes nothing. ticket is like CursorWrite.Ticket.
+	TrimLog(ctx context.Context, request TrimRequest, ticket event.IdempotencyToken) (TrimResult, error)
 }
 
 // GetStartOffset returns the first offset of the log as this member knows it, which may be stale.

@@ -110,7 +110,7 @@ func (a roleAdapter) AssignVoter(context.Context, service.AssignRequest) (servic
 	return service.AssignProgress{}, problem.Errorf(problem.InvalidRequest, "%s is a %s; send the assignment to a voter", a.host.Config.Name, a.host.Config.Role)
 }
 
-func (a roleAdapter) TrimLog(context.Context, service.TrimRequest) (service.TrimResult, error) {
+func (a roleAdapter) TrimLog(context.Context, service.TrimRequest, event.IdempotencyToken) (service.TrimResult, error) {
 	return service.TrimResult{}, problem.Errorf(problem.InvalidRequest, "%s is a %s; send the trim to a voter", a.host.Config.Name, a.host.Config.Role)
 }
 

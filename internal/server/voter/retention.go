@@ -78,7 +78,7 @@ func (t *tieredLog) advanceLedger(ctx context.Context, ledger trimplan.Ledger, v
 		}
 	}
 	if trimTime := advanced.GetTrimTime(input); trimTime > 0 {
-		switch result, err := t.trimLog(ctx, service.TrimRequest{BeforeTime: trimTime.Time()}, false); {
+		switch result, err := t.trimLog(ctx, service.TrimRequest{BeforeTime: trimTime.Time()}, event.IdempotencyToken{}, false); {
 		case err != nil:
 			warning = new(fmt.Sprintf("the retention cannot trim the log, and retries: %v", err))
 		case len(result.BlockingCursors) > 0:

@@ -18,26 +18,30 @@ import (
 )
 
 // TrimLog implements service.Trimmer. This voter only proposes the trim, and logstate.Machine decides it.
-func (t *tieredLog) TrimLog(ctx context.Context, request service.TrimRequest) (service.TrimResult, error) {
-	return t.trimLog(ctx, request, true)
+func (t *tieredLog) TrimLog(ctx context.Context, request service.TrimRequest, ticket event.IdempotencyToken) (service.TrimResult, error) {
+	return t.trimLog(ctx, request, ticket, true)
 }
 
 // trimLog takes false for a retention, which a running Kafka group without any commit would stop for ever: it may keep its position elsewhere.
-func (t *tieredLog) trimLog(ctx context.Context, request service.TrimRequest, protectsAllGroups bool) (service.TrimResult, error) {
+func (t *tieredLog) trimLog(ctx context.Context, request service.TrimRequest, ticket event.IdempotencyToken, protectsAllGroups bool) (service.TrimResult, error) {
 	if err := t.validateTrim(ctx, request); err != nil {
 		return service.TrimResult{}, err
 	}
 	for {
 		record, result, err := t.planTrim(ctx, request, protectsAllGroups)
 		if err == nil && result.EventCount > 0 && !request.IsDryRun {
-			_, err = t.WriteState(ctx, service.StateWrite{Key: logstate.TrimKey, Value: record.Encode()})
+			_, err = t.host.State.WriteWithTicket(ctx, service.StateWrite{Key: logstate.TrimKey, Value: record.Encode()}, ticket)
 		}
 		// A cursor or the start has moved since the plan.
 		if errors.Is(err, problem.VersionConflict) || errors.Is(err, problem.Trimmed) {
-			if notify.Sleep(ctx, raft.HeartbeatInterval) {
+			switch {
+			case !notify.Sleep(ctx, raft.HeartbeatInterval):
+				err = problem.Errorf(problem.Overloaded, "cursors or other trims kept changing the start that this trim may set; repeat it")
+			case ticket != (event.IdempotencyToken{}) && errors.Is(err, problem.VersionConflict):
+				err = problem.Errorf(problem.StaleTicket, "a cursor or the start has moved, and the ticket is used; retry with a new ticket")
+			default:
 				continue
 			}
-			err = problem.Errorf(problem.Overloaded, "cursors or other trims kept changing the start that this trim may set; repeat it")
 		}
 		if err == nil && !request.IsDryRun {
 			err = t.waitUntilStated(ctx, result.StartOffset)

@@ -100,17 +100,12 @@ func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (writ
 	if err != nil {
 		return written, err
 	}
-	if write.Ticket != (event.IdempotencyToken{}) {
-		if err := s.checkTicket(ctx, write.Ticket); err != nil {
-			return written, err
-		}
-		return s.writeWithTicket(ctx, write)
-	}
 	var contention service.TicketContention
 	startTime := time.Now()
-	err = s.State.RunWithTicket(ctx, func(ctx context.Context, ticket event.IdempotencyToken) (err error) {
+	err = s.State.RunWithClientTicket(ctx, write.Ticket, func(ctx context.Context, ticket event.IdempotencyToken) (err error) {
 		write.Ticket = ticket
-		if duration := contention.GetReservation(&write); duration > 0 {
+		// A conditional write conflicts with the other writers instead.
+		if duration := contention.GetReservation(); duration > 0 && write.ExpectedVersion == nil {
 			if write.Ticket, err = s.ReserveTicket(ctx, write.Name, duration); err != nil {
 				return err
 			}
@@ -121,19 +116,6 @@ func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (writ
 		return err
 	})
 	return written, err
-}
-
-// checkTicket refuses a client's ticket whose BaseIndex has not committed, which would outlast a
-// change of the owner after writeWithTicket has checked it. An admin needs no such check.
-func (s Store) checkTicket(ctx context.Context, ticket event.IdempotencyToken) error {
-	if auth.GetGrant(ctx).IsAdmin() {
-		return nil
-	}
-	commit, err := s.Log.ConfirmCommit(ctx)
-	if err == nil && ticket.BaseIndex > commit.Index {
-		return problem.Errorf(problem.InvalidRequest, "the ticket has base index %d, and the log ends at batch %d; use a ticket that this cluster issued", ticket.BaseIndex, commit.Index)
-	}
-	return err
 }
 
 // writeWithTicket checks the owner after write.Ticket was issued. The write is therefore refused as

@@ -122,6 +122,7 @@ func (m *Machine) Apply(batch event.Batch) error {
 		}
 	}
 	if previousLevel < wire.FeatureLevel5 && m.featureLevel >= wire.FeatureLevel5 {
+		m.recordTopicsOfLevel4()
 		m.markCursorsOfLevel4Trim()
 	}
 	m.registerTopics(batch)
@@ -160,6 +161,7 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		m.applyTrim()
 	case !exists:
 		m.startCountingCreated(record.Key)
+		m.coverUnregisteredEvents(record.Key, m.logPosition.EndOffset)
 		m.addVersionedTopic(record.Key)
 	case record.Value == nil && strings.HasPrefix(record.Key, TopicPrefix):
 		delete(m.topicEnds, strings.TrimPrefix(record.Key, TopicPrefix))
