@@ -112,7 +112,9 @@ func (c *Client) ReplaceCursorOwner(ctx context.Context, name, owner string) (wr
 
 func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (written Cursor, err error) {
 	ticketed := ticketedWrite{
-		checkSession: func(ctx context.Context, current *session) error { return c.checkPosition(ctx, current, write.NextOffset) },
+		checkSession: func(ctx context.Context, current *session) error {
+			return c.checkPosition(ctx, current, write.NextOffset)
+		},
 		send: func(ctx context.Context, current *session, ticket event.IdempotencyToken) error {
 			write.Ticket = ticket
 			return current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindWriteCursor, Cursor: &write}, &written)
