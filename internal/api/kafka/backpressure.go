@@ -125,3 +125,13 @@ func (c *connection) receiveParts(ctx context.Context, received *request) error 
 	decoder.decodeBatches()
 	return decoder.err
 }
+
+// callLeader runs a producer's query once it has a slot. The leader would refuse it instead, and
+// kafkajs stores records twice if only some batches of a request fail.
+func (s *server) callLeader(ctx context.Context, call func() error) error {
+	if err := s.producerCalls.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.producerCalls.Release(1)
+	return call()
+}

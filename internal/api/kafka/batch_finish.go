@@ -89,6 +89,7 @@ func (c *connection) finishBatches(ctx context.Context, batches []*pendingBatch)
 		}
 		if err == nil {
 			c.metrics.CountProducedRecords(pending.topic, pending.recordCount)
+			pending.run.acknowledgedEnd.Store(uint64(max(baseOffset+int64(pending.recordCount), 0)))
 		}
 		return batchResult{runKey{pending.topic, pending.partition}, baseOffset, err}
 	})
@@ -170,7 +171,7 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 		}
 		// A deposed leader may lack the predecessor, so only a confirmed absence is final.
 		if _, err := s.findRequest(ctx, first.After); errors.Is(err, problem.NotFound) {
-			return s.refuseMissingPredecessor(pending)
+			return s.refuseMissingPredecessor(ctx, pending)
 		}
 	}
 	return refusal
@@ -178,9 +179,15 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 
 // refuseMissingPredecessor cannot tell a trimmed predecessor from one that another gateway still holds.
 // A final error would make the client send the batch in a new epoch, although another gateway may yet store an earlier attempt.
-func (s *server) refuseMissingPredecessor(pending *pendingBatch) error {
-	if s.Backend.GetStartOffset() == 0 || !pending.acceptRetryWithoutPredecessor() {
+func (s *server) refuseMissingPredecessor(ctx context.Context, pending *pendingBatch) error {
+	if s.Backend.GetStartOffset() == 0 {
 		return kafkaproducer.ErrPredecessorRejected
+	}
+	// checkFirstBatch accepts the retry of any other client, unless the predecessor was never stored.
+	if !pending.acceptRetryWithoutPredecessor() {
+		if _, err := s.findBatchBeforeGap(ctx, pending.run.Identity, pending.plan.Sequences.First); err == nil {
+			return kafkaproducer.ErrPredecessorRejected
+		}
 	}
 	return kafkaproducer.ErrPredecessorTrimmed
 }
@@ -190,12 +197,16 @@ func (p *pendingBatch) acceptRetryWithoutPredecessor() bool {
 	if p.quirks.has(quirkRebuildsRetries) {
 		return false
 	}
-	p.run.update(func(run *kafkaproducer.Run) { run.RecordUnknownPredecessor(p.plan.Sequences) })
+	p.run.update(func(run *kafkaproducer.Run) { run.RecordUnknownPredecessor(p.plan.Sequences.First) })
 	return true
 }
 
-func (s *server) findRequest(ctx context.Context, requestID string) (event.Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
-	defer cancel()
-	return s.Backend.FindRequest(ctx, requestID)
+func (s *server) findRequest(ctx context.Context, requestID string) (receipt event.Receipt, err error) {
+	err = s.callLeader(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+		defer cancel()
+		receipt, err = s.Backend.FindRequest(ctx, requestID)
+		return err
+	})
+	return receipt, err
 }

@@ -56,7 +56,7 @@ type pendingBatch struct {
 }
 
 // joinRun leaves pending.run nil only after a final error.
-func (c *connection) joinRun(pending *pendingBatch) error {
+func (c *connection) joinRun(ctx context.Context, produce *pendingProduce, pending *pendingBatch) error {
 	batch, err := kafkarecord.ParseHeader(pending.encoded)
 	if err := cmp.Or(err, validateTopicName(pending.topic)); err != nil {
 		return err
@@ -66,8 +66,11 @@ func (c *connection) joinRun(pending *pendingBatch) error {
 		return fmt.Errorf("the batch has epoch %d and sequence %d; neither may be negative: %w", header.Epoch, header.FirstSequence, kerr.InvalidRecord)
 	}
 	pending.batch, pending.recordCount = batch, int(max(batch.Header.NumRecords, 0))
-	pending.run, err = c.runs.joinRun(runKey{pending.topic, pending.partition}, header)
-	return cmp.Or(err, pending.memoryError)
+	selected := runKey{pending.topic, pending.partition}
+	producer, unwrapError := c.unwrapProducer(ctx, produce, selected, header)
+	header.ProducerID = kafkastate.GetWrappedID(producer.id, producer.wrapCount)
+	pending.run, err = c.runs.joinRun(selected, header, producer)
+	return cmp.Or(err, unwrapError, pending.memoryError)
 }
 
 // locateBatches must follow the start of the appends' deadline at received.arrivalTime, so that a pause after the check of the epoch expires them.
@@ -75,6 +78,8 @@ func (c *connection) locateBatches(ctx context.Context, received *request, batch
 	type entryQuery struct {
 		pending *pendingBatch
 		header  kafkastate.BatchHeader
+		// firstRecord is the result of inspectFirstBatch.
+		firstRecord *recordFingerprint
 	}
 	var queries []entryQuery
 	for _, pending := range batches {
@@ -87,22 +92,49 @@ func (c *connection) locateBatches(ctx context.Context, received *request, batch
 		}
 		pending.run.update(func(run *kafkaproducer.Run) {
 			if header, isNeeded := run.GetEntryQuery(received.arrivalTime, declaredCount); isNeeded {
-				queries = append(queries, entryQuery{pending, header})
+				queries = append(queries, entryQuery{pending: pending, header: header})
 			}
 		})
 	}
+	for i, query := range queries {
+		queries[i].firstRecord = c.inspectFirstBatch(query.pending, query.header)
+	}
 	if len(queries) > 0 {
-		callConcurrently(queries, func(query entryQuery) { query.pending.err = c.locateBatch(ctx, query.pending, query.header) })
+		callConcurrently(queries, func(query entryQuery) {
+			query.pending.err = c.locateBatch(ctx, query.pending, query.header, query.firstRecord)
+		})
 	}
 }
 
-func (c *connection) locateBatch(ctx context.Context, pending *pendingBatch, header kafkastate.BatchHeader) error {
-	located, err := c.Store.LocateBatch(ctx, pending.run.Key, header)
+func (c *connection) locateBatch(ctx context.Context, pending *pendingBatch, header kafkastate.BatchHeader, firstRecord *recordFingerprint) error {
+	located, err := c.updateEntry(ctx, pending, header)
+	if previous, hasWrapped := pending.getIdentityBeforeWrap(); hasWrapped && err == nil && located.First == 0 {
+		err = c.callLeader(ctx, func() error { return c.Store.CloseEpochs(ctx, previous.Key) })
+	}
 	if err != nil {
 		return newEntryError(err)
 	}
 	pending.isFenced = located.IsFenced
-	return applyStep(pending.run, func(run *kafkaproducer.Run) error { return run.ApplyEntry(located) })
+	err = applyStep(pending.run, func(run *kafkaproducer.Run) error { return run.ApplyEntry(located) })
+	if err != nil || located.IsFenced || firstRecord == nil {
+		return err
+	}
+	return c.checkFirstBatch(ctx, pending, header, located.First, *firstRecord)
+}
+
+func (s *server) updateEntry(ctx context.Context, pending *pendingBatch, header kafkastate.BatchHeader) (located kafkastate.Location, err error) {
+	err = s.callLeader(ctx, func() error {
+		located, err = s.Store.LocateBatch(ctx, pending.run.Key, header)
+		return err
+	})
+	return located, err
+}
+
+func (s *server) waitForOrderedBatches(ctx context.Context) error {
+	if err := s.callLeader(ctx, func() error { return s.Store.WaitForOrderedBatches(ctx) }); err != nil {
+		return fmt.Errorf("cannot wait for the producer's earlier batches (%w): %w", err, kerr.NotLeaderForPartition)
+	}
+	return nil
 }
 
 func newEntryError(cause error) error {
@@ -174,7 +206,7 @@ func (c *connection) checkOrder(pending *pendingBatch) (err error) {
 		return c.repartitions.filterRefusal(pending, err)
 	}
 	if err != nil {
-		pending.run.update(func(run *kafkaproducer.Run) { run.RecordUnknownPredecessor(pending.plan.Sequences) })
+		pending.run.update(func(run *kafkaproducer.Run) { run.RecordUnknownPredecessor(pending.plan.Sequences.First) })
 	}
 	return err
 }

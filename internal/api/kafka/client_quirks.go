@@ -55,6 +55,8 @@ const (
 	quirkRetriesUnsupportedTransaction
 	// quirkStallsAfterThrottle means that a producer sleeps until its next unrelated timeout after any throttle time.
 	quirkStallsAfterThrottle
+	// quirkWrapsEpochs means that a producer keeps its ID after its last epoch. Others ask for a new one. See epoch_wrap.go.
+	quirkWrapsEpochs
 )
 
 func (q quirkSet) has(quirk quirkSet) bool { return q&quirk != 0 }
@@ -105,7 +107,7 @@ var quirkTable = []struct {
 	{"kafkajs", quirkMatchesInternalTopics, func(f *clientFingerprint) bool {
 		return f.isRequest(kmsg.Metadata, kafkaJSMetadataVersion) && f.softwareName == ""
 	}},
-	{"librdkafka, under any name but those of other libraries", quirkMatchesInternalTopics | quirkMarksPatternRequests | quirkRetriesUnsupportedTransaction, func(f *clientFingerprint) bool {
+	{"librdkafka, under any name but those of other libraries", quirkMatchesInternalTopics | quirkMarksPatternRequests | quirkRetriesUnsupportedTransaction | quirkWrapsEpochs, func(f *clientFingerprint) bool {
 		return !slices.Contains([]string{"", franzSoftwareName, javaSoftwareName, kafkaPythonSoftwareName, saramaSoftwareName}, f.softwareName)
 	}},
 	{"kafkajs at its bootstrap server", quirkTakesOnlyBrokers, func(f *clientFingerprint) bool {

@@ -44,6 +44,7 @@ type connection struct {
 	decoder      produceDecoder
 	login        login
 	runs         runTable
+	producer     wrappedProducer
 	repartitions repartitionDetector
 	client       clientFingerprint
 	// unacknowledgedClientID is nil unless the last Produce has acks=0.

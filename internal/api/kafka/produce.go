@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -39,11 +40,15 @@ type pendingProduce struct {
 	received *request
 	body     *produceRequest
 	filter   partitionFilter
+	// startTime is the request's first arrivalTime.
+	startTime time.Time
 	// results answers the batches of the finished parts.
 	results []batchResult
 	// batches is the current part. Its appends take addedBytes of received.reservedBytes beyond its encodedBytes.
 	batches                  []*pendingBatch
 	encodedBytes, addedBytes int
+	// unwrapError is the first error of unwrapProducer.
+	unwrapError error
 }
 
 // batchResult refers to no record of its batch.
@@ -54,7 +59,7 @@ type batchResult struct {
 }
 
 func (c *connection) startProduce(ctx context.Context, received *request) (respondFunc, error) {
-	produce := &pendingProduce{received: received, body: received.produce, filter: *c.newPartitionFilter(received)}
+	produce := &pendingProduce{received: received, body: received.produce, filter: *c.newPartitionFilter(received), startTime: received.arrivalTime}
 	received.produce = nil
 	acks := produce.body.acks
 	if acks != 0 && produce.body.unreadBatches != nil {
@@ -93,6 +98,7 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 	if len(body.batches) == 0 {
 		return errEmptyProduce
 	}
+	pauseError := c.checkPausedProduce(received, body.acks)
 	charge, err := c.waitForQuota(ctx, produce)
 	if err != nil {
 		return err
@@ -112,11 +118,11 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 		batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body), charge.refusal)
 		// A refused batch joins its run too, so that its successors are refused.
 		if !errors.Is(err, errRepeatedPartition) {
-			pending.err = cmp.Or(pending.err, c.joinRun(pending))
+			pending.err = cmp.Or(pending.err, c.joinRun(ctx, produce, pending))
 		}
 		// A producer without idempotence may not retry, so it stays until the connection closes.
 		if pending.err == nil && pending.batch.Header.ProducerID >= 0 && !pending.omitsAnswer {
-			pending.err = c.checkHandover()
+			pending.err = cmp.Or(c.checkHandover(), pauseError)
 		}
 	}
 	body.batches = nil

@@ -69,6 +69,10 @@ func (c *connection) prepareBatch(ctx context.Context, produce *pendingProduce, 
 		return nil
 	}
 	pending.err = c.prepareAppends(ctx, received, pending)
+	if pending.err == nil && pending.quirks.has(quirkRebuildsRetries) && pending.plan.MaxOverlapCount > 0 && c.isProducerWaiting(produce) {
+		// The lookups of many producers wait for each other, and must not make only the later batches of a request expire.
+		return c.renewDeadline(ctx, received, remaining)
+	}
 	missingBytes := pending.getMissingBytes()
 	// A batch with acks=0 that exceeds the headroom is alone in its request.
 	if !errors.Is(pending.err, budget.ErrMemoryExhausted) || missingBytes <= 0 || missingBytes > c.memory.headroomBytes && !pending.omitsAnswer {
@@ -124,6 +128,11 @@ func (c *connection) renewDeadline(ctx context.Context, received *request, remai
 	}
 	c.locateBatches(ctx, received, remaining)
 	return nil
+}
+
+// isProducerWaiting is false if the client may have given the request up.
+func (c *connection) isProducerWaiting(produce *pendingProduce) bool {
+	return time.Since(produce.startTime) < produce.body.timeout && !c.pauses.getLastPauseEnd(time.Now()).After(produce.startTime)
 }
 
 // receiveAcknowledgedParts reads the batches of a Produce above maxPartBytes without acks=0. It finishes all but the

@@ -264,24 +264,17 @@ func (r chainRecorder) AppendInChain(request event.Append, position chain.Positi
 }
 
 func TestMissingPredecessorInATrimmedLogIsAnsweredForEachLibrary(t *testing.T) {
-	for softwareName, expected := range map[string]*kerr.Error{
-		javaSoftwareName: kerr.NotEnoughReplicas, "librdkafka": kerr.NotEnoughReplicas, franzSoftwareName: kerr.NotEnoughReplicas, "other": kerr.NotEnoughReplicas,
-		"": kerr.OutOfOrderSequenceNumber,
-	} {
+	for _, softwareName := range []string{javaSoftwareName, "librdkafka", franzSoftwareName, "other", ""} {
 		config := newConfig(servicetest.NewLog())
 		config.Backend.GetLogStart = func() event.LogPosition { return event.LogPosition{EndOffset: 7} }
 		conn := dialNewServer(t, config)
 		if softwareName != "" {
 			conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: softwareName})
+			conn.sendBatch(testBatch{sequence: 5}, "a").expectProduceError(kerr.NotEnoughReplicas)
 		}
-		conn.sendBatch(testBatch{sequence: 5}, "a").expectProduceError(expected)
-		if retry := conn.sendBatch(testBatch{sequence: 5}, "a"); expected.Retriable {
-			retry.expectOffset(0)
-			conn.sendBatch(testBatch{sequence: 6}, "b").expectOffset(1)
-			conn.sendBatch(testBatch{sequence: 5}, "a").expectOffset(0)
-		} else {
-			retry.expectProduceError(expected)
-		}
+		conn.sendBatch(testBatch{sequence: 5}, "a").expectOffset(0)
+		conn.sendBatch(testBatch{sequence: 6}, "b").expectOffset(1)
+		conn.sendBatch(testBatch{sequence: 5}, "a").expectOffset(0)
 	}
 }
 
@@ -304,8 +297,8 @@ func TestProducerContinuesAfterATrimOfItsLastBatch(t *testing.T) {
 	conn := dialNewServer(t, config)
 	conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: javaSoftwareName})
 	conn.sendBatch(testBatch{sequence: 5}, "a").expectProduceError(kerr.NotEnoughReplicas)
-	if refused := <-requests; refused.Append.After == "" || refused.Position.FollowsCommitted() {
-		t.Fatalf("the refused batch has after %q at %+v, expected a check of the predecessor", refused.Append.After, refused.Position)
+	if len(requests) > 0 {
+		t.Fatal("the refused batch has reached the leader, which would hold it until its deadline")
 	}
 	for index := range int32(2) {
 		conn.sendBatch(testBatch{sequence: 5 + index}, "a").expectOffset(int64(index))

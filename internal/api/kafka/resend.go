@@ -3,6 +3,7 @@ package kafkaapi
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
@@ -67,8 +68,7 @@ func (s *server) compareGroup(ctx context.Context, group []*resend) error {
 	})
 	for _, current := range group {
 		var digest kafkarecord.Digest
-		batch := event.BuildBatch(event.LogPosition{}, 1, 0, 0, []event.Append{current.request})
-		for record, err := range (service.Page{Batches: []event.Batch{batch}, NextOffset: batch.EndOffset()}).IterateViews() {
+		for record, err := range iterateRecords(current.request) {
 			if err != nil {
 				return err
 			}
@@ -77,4 +77,10 @@ func (s *server) compareGroup(ctx context.Context, group []*resend) error {
 		current.isEqual = digest == current.storedDigest
 	}
 	return err
+}
+
+// iterateRecords yields the records of request as a read of the log would.
+func iterateRecords(request event.Append) iter.Seq2[*event.RecordView, error] {
+	batch := event.BuildBatch(event.LogPosition{}, 1, 0, 0, []event.Append{request})
+	return service.Page{Batches: []event.Batch{batch}, NextOffset: batch.EndOffset()}.IterateViews()
 }

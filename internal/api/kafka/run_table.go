@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -22,9 +23,19 @@ type runKey struct {
 // runOwner owns one state machine, which the receiver, the responder and the callbacks of appends reach only through applyStep.
 type runOwner struct {
 	kafkaproducer.Identity
+	producer wrappedProducer
+	*partitionHistory
 
 	mutex   sync.Mutex
 	machine kafkaproducer.Run
+}
+
+// partitionHistory passes from a run to the connection's next one for the partition.
+type partitionHistory struct {
+	// acknowledgedEnd is the offset after the last batch whose response is a success.
+	acknowledgedEnd atomic.Uint64
+	// renumberedRecord is the last that got errRenumberedBatch. It belongs to the receiver.
+	renumberedRecord recordFingerprint
 }
 
 // applyStep calls step, which must not block.
@@ -48,9 +59,9 @@ type runTable struct {
 }
 
 // joinRun returns the run that a batch continues or starts, and that run's refusal of it.
-func (t *runTable) joinRun(selected runKey, header kafkaproducer.Header) (owner *runOwner, refusal error) {
-	start := func(previous *kafkaproducer.Run) {
-		owner = &runOwner{Identity: kafkaproducer.NewIdentity(selected.topic, selected.index, header, rand.Text)}
+func (t *runTable) joinRun(selected runKey, header kafkaproducer.Header, producer wrappedProducer) (owner *runOwner, refusal error) {
+	start := func(previous *kafkaproducer.Run, history *partitionHistory) {
+		owner = &runOwner{Identity: kafkaproducer.NewIdentity(selected.topic, selected.index, header, rand.Text), producer: producer, partitionHistory: history}
 		owner.machine = kafkaproducer.NewRun(owner.Identity, header, chain.NewID(), previous)
 		refusal = owner.machine.CheckAdmission()
 		if t.runs == nil {
@@ -59,12 +70,12 @@ func (t *runTable) joinRun(selected runKey, header kafkaproducer.Header) (owner 
 		t.runs[selected] = owner
 	}
 	if owner = t.runs[selected]; owner == nil {
-		start(nil)
+		start(nil, new(partitionHistory))
 		return owner, refusal
 	}
 	owner.update(func(run *kafkaproducer.Run) {
 		if refusal = run.CheckAdmission(); !run.IsContinuedBy(header) {
-			start(run)
+			start(run, owner.partitionHistory)
 		}
 	})
 	return owner, refusal

@@ -45,8 +45,8 @@ func (c *connection) checkOverlap(ctx context.Context, received *request, pendin
 	}
 	// A lookup sees only committed batches, and the producer may have given up one that is about to commit.
 	if !received.hasAwaitedCommit {
-		if err := c.Store.WaitForOrderedBatches(ctx); err != nil {
-			return fmt.Errorf("cannot wait for the producer's earlier batches (%w): %w", err, kerr.NotLeaderForPartition)
+		if err := c.waitForOrderedBatches(ctx); err != nil {
+			return err
 		}
 		received.hasAwaitedCommit = true
 	}
@@ -108,4 +108,18 @@ func (d *repartitionDetector) filterRefusal(pending *pendingBatch, refusal error
 		d.refusedPartitions[pending.appends[index].RequestID] = current
 	}
 	return refusal
+}
+
+var errDelayedByPause = fmt.Errorf("this gateway was paused, and the producer may have given the batch up meanwhile; send it again: %w", kerr.NotLeaderForPartition)
+
+// checkPausedProduce refuses what may have waited in the socket during a pause. A client with quirkRebuildsRetries gives
+// the sequences of a failed record to the next one and keeps its epoch, so no entry can fence that record.
+func (c *connection) checkPausedProduce(received *request, acks int16) error {
+	if acks == 0 || !received.quirks.has(quirkRebuildsRetries) {
+		return nil
+	}
+	if pauseEnd := c.pauses.getLastPauseEnd(time.Now()); received.arrivalTime.Sub(pauseEnd) < pauseRefusalDuration {
+		return errDelayedByPause
+	}
+	return nil
 }

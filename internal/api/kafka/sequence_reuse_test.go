@@ -146,6 +146,7 @@ func TestPausedGatewayDoesNotStoreABatchUnderALaterWrap(t *testing.T) {
 			config.Registry = metrics.NewRegistry()
 			s := newServer(config)
 			defer s.coordinator.UnloadGroups()
+			s.pauses.runTime = time.Now().Add(24 * time.Hour) // The wait may be in the network, which no pause reveals.
 			clientSocket, serverSocket := net.Pipe()
 			defer clientSocket.Close()
 			go func() { _ = s.serveConnection(t.Context(), pausedSocket{serverSocket}) }()
@@ -170,5 +171,28 @@ func TestPausedGatewayDoesNotStoreABatchUnderALaterWrap(t *testing.T) {
 				conn.expectClose()
 			}
 		})
+	}
+}
+
+// wrong-3220.
+func TestLookupsOfManyProducersWaitForEachOther(t *testing.T) {
+	const producerCount = 4 * maxProducerCalls / maxConcurrentCalls
+	config, listener := newConfig(servicetest.NewLog()), openListener(t)
+	var runningCount atomic.Int64
+	config.Backend.RequestFinder = requestFinderFunc(func(context.Context, string) (event.Receipt, error) {
+		defer runningCount.Add(-1)
+		if runningCount.Add(1) > maxProducerCalls {
+			return event.Receipt{}, problem.Overloaded
+		}
+		time.Sleep(200 * time.Millisecond)
+		return event.Receipt{}, problem.NotFound
+	})
+	startServer(t, listener, config)
+	var conns []*testConn
+	for producerID := range int64(producerCount) {
+		conns = append(conns, dialServer(t, listener.Addr().String()).sendBatch(testBatch{producerID: producerID}, "a"))
+	}
+	for _, conn := range conns {
+		conn.expectProduceError(nil)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	kafkagroup "github.com/quorlog/quorlog/internal/api/kafka/group"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
@@ -63,6 +64,8 @@ type server struct {
 	comparisonMemory *budget.Budget
 	// bulkWindow makes the connections with a backlog wait, before the append path refuses them for lack of memory.
 	bulkWindow window
+	// producerCalls has maxProducerCalls slots.
+	producerCalls *semaphore.Weighted
 }
 
 func newServer(config Config) *server {
@@ -72,6 +75,7 @@ func newServer(config Config) *server {
 	s.storedEnds, _ = lru.New[string, kafkastate.Sequence](maxStoredEnds)
 	s.comparisonMemory = &budget.Budget{Limit: config.Backend.Resources.ClientMemory.Limit / comparisonMemoryDivisor, Granularity: budget.UnreservedBytes, EvictionAge: overloadTimeout}
 	s.bulkWindow = newWindow(config.Backend.Resources.ClientMemory.Limit / bulkWindowDivisor)
+	s.producerCalls = semaphore.NewWeighted(maxProducerCalls)
 	s.topology.inspectBroker = config.InspectBroker
 	s.Losses, s.SharedKeys = cmp.Or(s.Losses, new(LossReport)), cmp.Or(s.SharedKeys, new(SharedKeyDetector))
 	s.refusalLog.logger, s.refusalLog.byKind = config.Logger, map[[2]string]*refusalLogState{}

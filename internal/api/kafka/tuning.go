@@ -32,6 +32,8 @@ const (
 	maxSingleTopicLookups = 8
 	// maxConcurrentCalls bounds the calls to the leader that one request has in flight.
 	maxConcurrentCalls = 64
+	// maxProducerCalls bounds those of all producers together. It is half of the queries that the leader runs for one member.
+	maxProducerCalls = 512
 )
 
 // Limits on producers.
@@ -47,6 +49,14 @@ const (
 	// maxOverlapRounds bounds the rounds of maxConcurrentCalls lookups in checkOverlap for one Produce. They count against the
 	// deadline of its appends, and kafkajs stores records twice if only some batches of a request miss that.
 	maxOverlapRounds = 16
+	// maxInflightBatches is how many batches of a partition an idempotent producer leaves unacknowledged.
+	maxInflightBatches = 5
+	// predecessorLookupTimeout leaves most of a batch's timeout to its append, if the lookup needs an archive that is down.
+	predecessorLookupTimeout = time.Second
+	// pauseRefusalDuration is the time in which a gateway that resumes reads what has waited in its sockets.
+	pauseRefusalDuration = time.Second
+	// maxCachedEpochs is the number of a producer's epochs for which a connection reads its count of wraps once.
+	maxCachedEpochs = 64
 	// comparisonMemoryDivisor gives the limit of server.comparisonMemory from that of ClientMemory.
 	comparisonMemoryDivisor = 4
 	// maxResendGapEvents is the distance up to which the originals of two resent records share a read.

@@ -65,7 +65,7 @@ func ParseKafkaSequences[Text string | []byte](requestID Text, eventCount int) (
 // kafkaBatchStartSuffix follows the sequence of FormatKafkaBatchStart, which thus is no batch's request ID.
 const kafkaBatchStartSuffix = "+"
 
-// FormatKafkaBatchStart adds the first sequence of a record's batch to epoch, which ParseKafkaEpoch accepts. It needs feature level 5.
+// FormatKafkaBatchStart adds the first sequence of a record's batch to epoch, which ParseKafkaEpoch accepts. As Append.After it needs feature level 5.
 func FormatKafkaBatchStart(epoch string, firstSequence int64) string {
 	return epoch + strconv.FormatInt(firstSequence, 10) + kafkaBatchStartSuffix
 }
@@ -108,4 +108,14 @@ func parseKafkaProducer(fields string) (epochStart KafkaSequences, isValid bool)
 	epoch, err := strconv.ParseUint(epochText, 10, kafkaEpochBits)
 	start := GetKafkaEpochStart(int16(epoch))
 	return KafkaSequences{ProducerKey: xxh3.HashStringSeed(partition, xxh3.HashString(producerID)), First: start, End: start}, err == nil
+}
+
+// GetKafkaPredecessorID returns the request ID of the batch that precedes the one with requestID in its epoch, or "" if there is none.
+func GetKafkaPredecessorID(requestID string, eventCount int) string {
+	sequences, isBatch := ParseKafkaSequences(requestID, eventCount)
+	first := sequences.First - sequences.GetEpochStart()
+	if !isBatch || first <= 0 {
+		return ""
+	}
+	return requestID[:strings.LastIndexByte(requestID, '/')+1] + strconv.FormatInt(first-1, 10)
 }

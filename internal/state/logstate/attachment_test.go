@@ -46,6 +46,27 @@ func TestGroupsShareTheQuotaOfProducersOnlyBelowLevel4(t *testing.T) {
 	m.createEntries(nil, KafkaPrefix+"producer/last-%d", 1, []byte{1})
 }
 
+func TestProducersOfAllDepotsFitFromLevel5(t *testing.T) {
+	const keyFormat, batchSize = KafkaProducerPrefix + "922337203685477%04d/ffffffffffffffff-%%d", 10_000
+	m, value := newTestMachine(t), make([]byte, 24)
+	m.raiseLevel(wire.FeatureLevel4)
+	m.createEntries(problem.TooLarge, KafkaProducerPrefix+"%d", MaxNamespaceKeys+1, []byte{1})
+	m.raiseLevel(wire.FeatureLevel5)
+	for index := range MaxProducerKeys/batchSize - 1 {
+		m.createEntries(nil, fmt.Sprintf(keyFormat, index), batchSize, value)
+	}
+	m.createEntries(problem.TooLarge, KafkaProducerPrefix+"last-%d", 1, value)
+	decoded, err := Decode(m.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for prefix, expected := range map[string]int{KafkaPrefix: MaxProducerKeys, KafkaProducerPrefix + "1": 1111, CursorPrefix: 0} {
+		if count := len(decoded.List(prefix)); count != expected {
+			t.Errorf("the snapshot has %d entries under %q, expected %d", count, prefix, expected)
+		}
+	}
+}
+
 func TestNumberedTopicsShareNoCursorPatternFromLevel4(t *testing.T) {
 	m := newTestMachine(t)
 	m.raiseLevel(wire.FeatureLevel3)

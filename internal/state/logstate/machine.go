@@ -9,6 +9,7 @@ package logstate
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +28,8 @@ type Machine struct {
 	viewMutex   sync.RWMutex
 	logPosition event.LogPosition
 	entries     map[string]service.StateEntry
+	// producerEntries has the keys under KafkaProducerPrefix instead, so that no scan for other keys visits them.
+	producerEntries map[string]service.StateEntry
 	usages      [len(namespaces)]usage
 	// attachmentBytes holds the sum of attachmentQuota.getChargedBytes for each namespace.
 	attachmentBytes [len(namespaces)]int
@@ -57,7 +60,7 @@ type Machine struct {
 func NewMachine(logPosition event.LogPosition) *Machine {
 	return &Machine{
 		logPosition: logPosition, featureLevel: wire.FeatureLevel1, entries: map[string]service.StateEntry{}, patternUsages: map[string]usage{},
-		results: resultWindow{byNonce: map[uint64]result{}}, topicEnds: map[string]*topicEnds{},
+		results: resultWindow{byNonce: map[uint64]result{}}, topicEnds: map[string]*topicEnds{}, producerEntries: map[string]service.StateEntry{},
 	}
 }
 
@@ -69,19 +72,38 @@ func (m *Machine) FeatureLevel() wire.FeatureLevel { return m.featureLevel }
 
 // Get returns the entry of key.
 func (m *Machine) Get(key string) (entry service.StateEntry, exists bool) {
-	entry, exists = m.entries[key]
+	entry, exists = m.selectEntries(key)[key]
 	return entry, exists
+}
+
+// selectEntries returns the map for key.
+func (m *Machine) selectEntries(key string) map[string]service.StateEntry {
+	if strings.HasPrefix(key, KafkaProducerPrefix) {
+		return m.producerEntries
+	}
+	return m.entries
+}
+
+// iterateEntries yields the entries whose keys start with prefix, in no order.
+func (m *Machine) iterateEntries(prefix string) iter.Seq[service.StateEntry] {
+	sources := []map[string]service.StateEntry{m.selectEntries(prefix)}
+	if prefix != KafkaProducerPrefix && strings.HasPrefix(KafkaProducerPrefix, prefix) {
+		sources = append(sources, m.producerEntries)
+	}
+	return func(yield func(service.StateEntry) bool) {
+		for _, source := range sources {
+			for key, entry := range source {
+				if strings.HasPrefix(key, prefix) && !yield(entry) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // List returns the entries whose keys start with prefix, sorted by key.
 func (m *Machine) List(prefix string) (entries []service.StateEntry) {
-	for key, entry := range m.entries {
-		if strings.HasPrefix(key, prefix) {
-			entries = append(entries, entry)
-		}
-	}
-	slices.SortFunc(entries, func(a, b service.StateEntry) int { return strings.Compare(a.Key, b.Key) })
-	return entries
+	return slices.SortedFunc(m.iterateEntries(prefix), func(a, b service.StateEntry) int { return strings.Compare(a.Key, b.Key) })
 }
 
 // IsDecided reports whether no later record with ticket can take effect.
@@ -142,12 +164,12 @@ func (m *Machine) Apply(batch event.Batch) error {
 //  3. A arrives and overwrites B.
 func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 	modificationIndex := m.deletionIndexes[hashKey(record.Key)]
-	current, exists := m.entries[record.Key]
+	current, exists := m.Get(record.Key)
 	if exists {
 		modificationIndex = current.Version
 	}
 	switch {
-	case m.entries[record.Condition.Key].Version != record.Condition.Version:
+	case m.selectEntries(record.Condition.Key)[record.Condition.Key].Version != record.Condition.Version:
 		return verdictConditionFailed
 	case modificationIndex > record.Ticket.BaseIndex:
 		return verdictSuperseded
@@ -173,16 +195,17 @@ func hashKey(key string) uint8 { return uint8(xxh3.HashString(key)) }
 
 // storeEntry copies entry, or deletes its key if Value is nil, unless that exceeds the quota.
 func (m *Machine) storeEntry(entry service.StateEntry, isCreation bool) verdict {
-	if charged := m.chargeQuotas(entry.Key, m.entries[entry.Key].Value, entry.Value, isCreation); charged != verdictApplied {
+	entries := m.selectEntries(entry.Key)
+	if charged := m.chargeQuotas(entry.Key, entries[entry.Key].Value, entry.Value, isCreation); charged != verdictApplied {
 		return charged
 	}
 	if entry.Value != nil {
 		entry.Value = bytes.Clone(entry.Value)
-		m.entries[entry.Key] = entry
+		entries[entry.Key] = entry
 		namespace := findNamespace(entry.Key)
 		m.writeIndexes[namespace] = max(m.writeIndexes[namespace], entry.Version)
 	} else {
-		delete(m.entries, entry.Key)
+		delete(entries, entry.Key)
 		m.deletionIndexes[hashKey(entry.Key)] = entry.Version
 	}
 	return verdictApplied

@@ -75,6 +75,8 @@ func (m *Machine) getQuota(namespace int) usage {
 		return usage{MaxTokenKeys, MaxTokenBytes}
 	case prefix == KafkaGroupPrefix && m.featureLevel >= wire.FeatureLevel4:
 		return usage{MaxGroupKeys, MaxGroupBytes}
+	case prefix == KafkaPrefix && m.featureLevel >= wire.FeatureLevel5:
+		return usage{MaxProducerKeys, MaxProducerBytes}
 	}
 	return defaultQuota
 }

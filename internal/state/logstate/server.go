@@ -176,11 +176,8 @@ func (s Server) serveRead(ctx context.Context, operation uint8, key string) ([]b
 
 func isListWithin(machine *Machine, prefix string, maxBytes int) bool {
 	byteCount := 0
-	for key, entry := range machine.entries {
-		if !strings.HasPrefix(key, prefix) {
-			continue
-		}
-		if byteCount += len(key) + len(getReadValue(key, entry.Value)); byteCount > maxBytes {
+	for entry := range machine.iterateEntries(prefix) {
+		if byteCount += len(entry.Key) + len(getReadValue(entry.Key, entry.Value)); byteCount > maxBytes {
 			return false
 		}
 	}

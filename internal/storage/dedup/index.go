@@ -148,6 +148,7 @@ func Open(config Config) (*Index, error) {
 	}
 	index.logPosition.Store(&event.LogPosition{})
 	index.start.Store(&event.LogPosition{})
+	index.sequenceEnds.clearEntries()
 	if err := index.loadManifest(); errors.Is(err, ErrDamaged) {
 		index.damage = err
 	} else if err != nil {

@@ -43,7 +43,7 @@ func (x *Index) Insert(batch event.Batch) error {
 	for stored := range batch.Directory() {
 		x.batchEntries = append(x.batchEntries, entry{hash: x.hash(x.key, stored.RequestID), offset: stored.Offset})
 		x.batchBounds = appendBound(x.batchBounds, newBound(stored.RequestID))
-		x.sequenceEnds.recordEntry(stored)
+		x.sequenceEnds.recordEntry(stored, logPosition.Timestamp)
 	}
 	if len(x.batchEntries) > 0 {
 		active := x.reserveTable(len(x.batchEntries))

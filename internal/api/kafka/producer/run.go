@@ -149,6 +149,11 @@ type Plan struct {
 	MaxOverlapCount int
 }
 
+// NamesPredecessor is false if the next batch gets no `after`, whatever its records are.
+func (r *Run) NamesPredecessor() bool {
+	return !r.hasSplitBatch && (r.unknownEnd == 0 || r.nextSequence.Wrap() != r.unknownEnd.Wrap())
+}
+
 // PlanBatch names those appends of the next batch that have no request ID of their own. It may be repeated for one batch.
 func (r *Run) PlanBatch(appends []event.Append) Plan {
 	plan, suffix := Plan{Sequences: SequenceRange{r.nextSequence, r.nextSequence}, IsFirst: r.position.Sequence == 0}, ""
@@ -189,9 +194,9 @@ func (p Plan) CheckOrder(storedEnd kafkastate.Sequence) error {
 // RecordOverlapCheck spares a retry with these sequences the search for an overlap.
 func (r *Run) RecordOverlapCheck(checked SequenceRange) { r.checkedRange = checked }
 
-// RecordUnknownPredecessor lets the retry of the batch with these sequences name no predecessor, because that may be trimmed, in an unreadable archive, or split.
-// The retry closes the earlier sequences.
-func (r *Run) RecordUnknownPredecessor(refused SequenceRange) { r.unknownEnd = refused.First }
+// RecordUnknownPredecessor lets the batch that starts at first name no predecessor, because that may be trimmed, in an unreadable archive, or split.
+// The entry query of a retry closes the earlier sequences. Without a retry, the driver must have closed them.
+func (r *Run) RecordUnknownPredecessor(first kafkastate.Sequence) { r.unknownEnd = first }
 
 // RecordArrival takes the arrival time of a batch whose epoch is current.
 func (r *Run) RecordArrival(arrivalTime time.Time) { r.lastBatchTime = arrivalTime }

@@ -2,11 +2,14 @@ package kafkastate
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/bits"
 	"strconv"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
@@ -40,12 +43,19 @@ type Producer struct {
 	MaxRecordCount int
 	// ClosedEnd, unless 0, is the first sequence of a batch that names no predecessor. It is stored before that batch, and fences all earlier ones.
 	ClosedEnd Sequence
+	// FenceUnixSeconds, unless 0, is when Epoch or ClosedEnd last rose. It delays the eviction.
+	FenceUnixSeconds int64
 }
 
 // Unwrap returns the Sequence nearest to Floor that Kafka sends as wrapped, which is not negative.
 func (p Producer) Unwrap(wrapped int32) Sequence {
-	lowest := max(p.Floor-sequenceModulus/2, 0)
-	return lowest + (Sequence(wrapped)-lowest)&(sequenceModulus-1)
+	return unwrapNumber(Sequence(wrapped), p.Floor, sequenceModulus)
+}
+
+// unwrapNumber takes a modulus that is a power of two.
+func unwrapNumber(wrapped, floor, modulus Sequence) Sequence {
+	lowest := max(floor-modulus/2, 0)
+	return lowest + (wrapped-lowest)&(modulus-1)
 }
 
 // BatchHeader is what LocateBatch needs of a batch.
@@ -73,9 +83,9 @@ type Location struct {
 
 // LocateBatch unwraps the first sequence of a batch, and advances the producer's entry to it.
 func (s Store) LocateBatch(ctx context.Context, key ProducerKey, header BatchHeader) (Location, error) {
-	located := Location{First: header.First, IsFenced: true, MaxRecordCount: header.RecordCount}
-	err := s.updateProducer(ctx, key, header.Epoch, func(entry *Producer, isNewEpoch bool) {
-		if !isNewEpoch && !header.IsUnwrapped {
+	var located Location
+	isFenced, err := s.updateProducer(ctx, key, header.Epoch, func(entry *Producer, isNewEpoch bool) {
+		if located.First = header.First; !isNewEpoch && !header.IsUnwrapped {
 			located.First = entry.Unwrap(header.First.Wrap())
 		}
 		if header.ClosesEarlierSequences && s.GetFeatureLevel() >= wire.FeatureLevel4 {
@@ -93,23 +103,37 @@ func (s Store) LocateBatch(ctx context.Context, key ProducerKey, header BatchHea
 		located.FollowsReuse = entry.ReusedEnd > 0 && entry.ReusedEnd == located.First
 		located.MaxRecordCount = max(entry.MaxRecordCount, defaultMaxRecordCount)
 	})
+	if isFenced {
+		located = Location{First: header.First, IsFenced: true, MaxRecordCount: header.RecordCount}
+	}
 	return located, err
 }
 
 // RecordReuse sets the producer's ReusedEnd.
 func (s Store) RecordReuse(ctx context.Context, key ProducerKey, epoch int16, end Sequence) error {
-	return s.updateProducer(ctx, key, epoch, func(entry *Producer, _ bool) { entry.ReusedEnd = end })
+	_, err := s.updateProducer(ctx, key, epoch, func(entry *Producer, _ bool) { entry.ReusedEnd = end })
+	return err
 }
 
-// updateProducer stores the changes of update, which it does not call if the producer has used a later epoch.
-func (s Store) updateProducer(ctx context.Context, key ProducerKey, epoch int16, update func(entry *Producer, isNewEpoch bool)) error {
+// updateProducer stores the changes of update, which it may call several times. If the producer has used a later epoch, it stores nothing.
+func (s Store) updateProducer(ctx context.Context, key ProducerKey, epoch int16, update func(entry *Producer, isNewEpoch bool)) (isFenced bool, err error) {
+	// A conflict with another gateway must not reach the client, because kafkajs then sends the request's other batches again.
+	for range maxUpdateAttempts {
+		if isFenced, err = s.tryUpdateProducer(ctx, key, epoch, update); !errors.Is(err, problem.VersionConflict) {
+			break
+		}
+	}
+	return isFenced, err
+}
+
+func (s Store) tryUpdateProducer(ctx context.Context, key ProducerKey, epoch int16, update func(entry *Producer, isNewEpoch bool)) (isFenced bool, err error) {
 	entry, err := s.getEntry(ctx, GetProducerEntryKey(strconv.FormatInt(key.ID, 10)+key.Partition))
 	if err != nil {
-		return err
+		return false, err
 	}
 	stored, err := decodeProducer(entry.Value)
 	if err != nil || epoch < stored.Epoch {
-		return err
+		return err == nil, err
 	}
 	updated := stored
 	if epoch > stored.Epoch {
@@ -119,10 +143,13 @@ func (s Store) updateProducer(ctx context.Context, key ProducerKey, epoch int16,
 	if updated.needsExtendedFormat() && !stored.needsExtendedFormat() && s.GetFeatureLevel() < wire.FeatureLevel3 {
 		updated.ReusedEnd, updated.MaxRecordCount = 0, 0
 	}
+	if (updated.Epoch > stored.Epoch || updated.ClosedEnd > stored.ClosedEnd) && s.GetFeatureLevel() >= wire.FeatureLevel5 {
+		updated.FenceUnixSeconds = time.Now().Unix()
+	}
 	if updated != stored {
 		_, err = s.replaceEntry(ctx, newCondition(entry), updated.encode())
 	}
-	return err
+	return false, err
 }
 
 // GetProducerEntryKey takes event.GetKafkaProducerName.
@@ -139,7 +166,7 @@ func GetSequenceStart(entry service.StateEntry) int64 {
 }
 
 func (p Producer) needsExtendedFormat() bool {
-	return p.ReusedEnd != 0 || p.MaxRecordCount != 0 || p.ClosedEnd != 0
+	return p.ReusedEnd != 0 || p.MaxRecordCount != 0 || p.ClosedEnd != 0 || p.FenceUnixSeconds != 0
 }
 
 func (p Producer) encode() []byte {
@@ -151,9 +178,13 @@ func (p Producer) encode() []byte {
 		encoder.PutUvarint(uint64(p.ReusedEnd))
 		encoder.PutUvarint(uint64(p.MaxRecordCount))
 	}
-	if p.ClosedEnd != 0 {
+	if p.ClosedEnd != 0 || p.FenceUnixSeconds != 0 {
 		encoder.Buffer[0] = closedProducerVersion
 		encoder.PutUvarint(uint64(p.ClosedEnd))
+	}
+	if p.FenceUnixSeconds != 0 {
+		encoder.Buffer[0] = timedProducerVersion
+		encoder.PutUvarint(uint64(p.FenceUnixSeconds))
 	}
 	return encoder.Buffer
 }
@@ -164,16 +195,21 @@ func decodeProducer(value []byte) (Producer, error) {
 	}
 	decoder := wire.NewDecoder(value)
 	version, epoch, floor := decoder.ReadUint8(), decoder.ReadUvarint(), decoder.ReadUvarint()
-	if version < formatVersion || version > closedProducerVersion || epoch > math.MaxInt16 || floor > math.MaxInt64/2 {
-		decoder.Failf("a Kafka producer's entry has version %d, epoch %d and floor %d; this release reads versions %d to %d", version, epoch, floor, formatVersion, closedProducerVersion)
+	if version < formatVersion || version > timedProducerVersion || epoch > math.MaxInt16 || floor > math.MaxInt64/2 {
+		decoder.Failf("a Kafka producer's entry has version %d, epoch %d and floor %d; this release reads versions %d to %d", version, epoch, floor, formatVersion, timedProducerVersion)
 	}
 	decoded := Producer{Epoch: int16(epoch), Floor: Sequence(floor)}
 	if version >= extendedProducerVersion {
 		reusedEnd, maxRecordCount := decoder.ReadUvarint(), decoder.ReadUvarint()
 		decoded.ReusedEnd, decoded.MaxRecordCount = Sequence(reusedEnd), int(maxRecordCount)
-		if version == closedProducerVersion {
-			if decoded.ClosedEnd = Sequence(decoder.ReadUvarint()); decoded.ClosedEnd <= 0 {
+		if version >= closedProducerVersion {
+			if decoded.ClosedEnd = Sequence(decoder.ReadUvarint()); decoded.ClosedEnd < 0 || decoded.ClosedEnd == 0 && version == closedProducerVersion {
 				decoder.Failf("a Kafka producer's entry of version %d has the closed end %d", version, decoded.ClosedEnd)
+			}
+		}
+		if version == timedProducerVersion {
+			if decoded.FenceUnixSeconds = int64(decoder.ReadUvarint()); decoded.FenceUnixSeconds <= 0 {
+				decoder.Failf("a Kafka producer's entry of version %d has the fence time %d", version, decoded.FenceUnixSeconds)
 			}
 		}
 		if !decoded.needsExtendedFormat() || reusedEnd > math.MaxInt64/2 || maxRecordCount > event.MaxKafkaAppendEvents {

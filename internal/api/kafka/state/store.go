@@ -6,6 +6,8 @@
 //	kafka/producer/ID[/PARTITION]  version u8 = 1 | epoch uvarint | sequence floor uvarint
 //	                               version u8 = 2 | epoch uvarint | sequence floor uvarint | reused end uvarint | maximum record count uvarint
 //	                               version u8 = 3 | the fields of version 2 | closed end uvarint
+//	                               version u8 = 4 | the fields of version 3 | fence time in Unix seconds uvarint
+//	kafka/producer/ID/epochs       version 1, with the floor of the unwrapped epochs instead of sequences
 //
 // A group has an entry while it may have consumers. ID is decimal.
 package kafkastate
@@ -31,6 +33,8 @@ const (
 	// membershipGroupVersion and closedProducerVersion need wire.FeatureLevel4.
 	membershipGroupVersion = 3
 	closedProducerVersion  = 3
+	// timedProducerVersion needs wire.FeatureLevel5.
+	timedProducerVersion = 4
 
 	groupPrefix    = logstate.KafkaGroupPrefix
 	producerPrefix = logstate.KafkaProducerPrefix

@@ -57,7 +57,7 @@ func TestFullNamespaceEvictsTheOldestGroupBelowLevel4AndKeepsProducers(t *testin
 }
 
 func TestNothingEvictsAGroupFromLevel4(t *testing.T) {
-	store, ctx := NewStore(servicetest.NewState(2), servicetest.GetMaxFeatureLevel), t.Context()
+	store, ctx := NewStore(servicetest.NewState(2), func() wire.FeatureLevel { return wire.FeatureLevel4 }), t.Context()
 	written, err := createGroup(t, store, "billing")
 	for producerID := range int64(2) {
 		_, locateError := store.LocateBatch(ctx, ProducerKey{ID: producerID}, BatchHeader{Epoch: 1})
@@ -84,7 +84,7 @@ func (c *listCounter) ListState(ctx context.Context, prefix string) ([]service.S
 func TestOneEvictionMakesRoomForManyProducers(t *testing.T) {
 	const capacity, freedCount = retainedProducerCount + 400, 400 / evictionDivisor
 	state := &listCounter{State: servicetest.NewState(capacity)}
-	store := NewStore(state, servicetest.GetMaxFeatureLevel)
+	store := NewStore(state, func() wire.FeatureLevel { return wire.FeatureLevel4 })
 	for producerID := range int64(capacity + freedCount) {
 		if _, err := store.LocateBatch(t.Context(), ProducerKey{ID: producerID}, BatchHeader{First: 1, ClosesEarlierSequences: true}); err != nil {
 			t.Fatal(err)
@@ -101,7 +101,7 @@ func TestOneEvictionMakesRoomForManyProducers(t *testing.T) {
 }
 
 func TestEvictionKeepsTheFloorOfAnOldProducer(t *testing.T) {
-	store := NewStore(servicetest.NewState(retainedProducerCount+1), servicetest.GetMaxFeatureLevel)
+	store := NewStore(servicetest.NewState(retainedProducerCount+1), func() wire.FeatureLevel { return wire.FeatureLevel4 })
 	requireSequence := func(producerID int64, epoch int16, expected Sequence) {
 		if actual, err := store.LocateBatch(t.Context(), ProducerKey{ID: producerID}, BatchHeader{Epoch: epoch, First: Sequence(expected.Wrap())}); actual.First != expected || err != nil {
 			t.Fatalf("producer %d got sequence %d and error %v, expected %d", producerID, actual.First, err, expected)
@@ -121,7 +121,7 @@ func TestEntriesHaveTheReleasedFormat(t *testing.T) {
 	if string(claim) != "\x01\x01g" || string(producer) != "\x01\x03\x80\x80\x80\x80\x02" {
 		t.Errorf("the claim is %x and the producer %x", claim, producer)
 	}
-	claim[0], producer[0] = membershipGroupVersion+1, closedProducerVersion+1
+	claim[0], producer[0] = membershipGroupVersion+1, timedProducerVersion+1
 	_, claimError := decodeGroupEntry(service.StateEntry{Value: claim})
 	if _, producerError := decodeProducer(producer); claimError == nil || producerError == nil {
 		t.Errorf("an unknown version gives the errors %v and %v", claimError, producerError)
@@ -207,6 +207,7 @@ func FuzzDecodeProducer(f *testing.F) {
 	f.Add(Producer{Epoch: 3, Floor: 9 * floorStep}.encode())
 	f.Add(Producer{ReusedEnd: 5, MaxRecordCount: 128}.encode())
 	f.Add(Producer{ClosedEnd: 5}.encode())
+	f.Add(Producer{Epoch: 1, FenceUnixSeconds: 1 << 31}.encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if decoded, err := decodeProducer(value); err == nil && value != nil && string(decoded.encode()) != string(value) {
 			t.Errorf("%x decodes to %+v, which has another encoding", value, decoded)

@@ -1,6 +1,10 @@
 package kafkastate
 
-import "github.com/quorlog/quorlog/internal/state/logstate"
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/state/logstate"
+)
 
 // Producers.
 const (
@@ -11,6 +15,16 @@ const (
 	evictionDivisor = 4
 	// maxConcurrentEvictions is a quarter of the queries that the leader runs for one member.
 	maxConcurrentEvictions = 256
+	// maxEvictedCount bounds one eviction, for which a batch waits.
+	maxEvictedCount = 1250
+	// fenceLifetime is how long no eviction removes a fence, from feature level 5. It is twice the time after which a gateway discards what a connection has sent.
+	fenceLifetime = 20 * time.Minute
+	// evictionRetryDelay bounds the rate of a gateway's lists while all entries have such a fence.
+	evictionRetryDelay = time.Second
+	// maxUpdateAttempts exceeds the number of gateways that have batches of one partition of a producer.
+	maxUpdateAttempts = 4
+	// epochFloorStep is the distance between the stored floors of epochs. A batch may be 16,384 epochs behind the floor, or ahead of it.
+	epochFloorStep = epochModulus / 8
 	// floorStep is the distance between stored floors. With a quarter of the modulus, both the
 	// producer's next batches and its retries are nearer to the floor than any alias of theirs.
 	floorStep = sequenceModulus / 4

@@ -13,6 +13,7 @@ import (
 
 // FindRequest searches the log through Log.LogPosition() at the call. The caller confirms leadership
 // with a quorum first. It fails with problem.NotLeader when the voter does not lead.
+// A result of event.FormatKafkaBatchStart finds the batch of dedup.Index.FindKafkaBatchBeforeGap.
 func (p *Pipeline) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
 	return p.findRequest(ctx, requestID, nil)
 }
@@ -29,6 +30,11 @@ func (p *Pipeline) findRequest(ctx context.Context, requestID string, expectedOf
 	for endOffset := p.config.Log.LogPosition().EndOffset; ; {
 		if err := p.waitUntilIndexed(ctx, endOffset); err != nil {
 			return event.Receipt{}, err
+		}
+		if next, isEpoch := event.ParseKafkaEpoch(requestID); isEpoch && event.IsKafkaBatchStart(requestID) {
+			if last, exists := p.index.FindKafkaBatchBeforeGap(next); exists {
+				return last, nil
+			}
 		}
 		switch result, err := p.runLookup(ctx, requestID, expectedOffset); {
 		case err != nil:

@@ -1,17 +1,16 @@
 #!/usr/bin/env -S python3 -B
 """Steps: an idempotent kafkajs producer with request IDs sends a record to a paused gateway, and reports it as failed. The application sends it again
-until it is acknowledged, and then sends another. The gateway resumes. No broker can tell the failed attempts in its socket from later sends.
-Expected: the client reports the failure, and the log has each record once and in order.
-With GIVE_UP=1 the application continues without the failed record, and the log has that behind the later ones."""
-import os
+until it is acknowledged, and then sends another. In the variant give-up it continues without the failed record. The gateway resumes.
+Expected: the log has each acknowledged record once and in order, and no failed one behind them."""
 import signal
 import subprocess
 import time
 
-from harness import expect, run_case, signal_members, wait_until
+from harness import VARIANT, expect, run_case, signal_members, wait_until
 from lib_kafka import create_cluster, create_topic, find_client_id, read_lines, read_topic, start_node_script
 
-GIVES_UP = bool(os.environ.get("GIVE_UP"))
+VARIANTS = ("resend", "give-up")
+GIVES_UP = VARIANT == "give-up"
 
 # Arguments: BROKERS CLIENT_ID. Each line of the input is the value and the request ID of one record.
 PRODUCER = """
