@@ -59,7 +59,7 @@ type Append struct {
 	// it reaches the leader. It is neither stored nor encoded.
 	IsOnlyCopy bool
 	// WaitsForCapacity means that the client bounds its own appends in flight, and would idle after a refusal. The member then
-	// queues and resends the append until its deadline, unless the quorum is lost. It is neither stored nor encoded.
+	// queues and resends the append until its deadline, unless the quorum is lost and it is not IsOnlyCopy. It is neither stored nor encoded.
 	WaitsForCapacity bool
 	// IsCallerGone, unless nil, reports whether the client has closed its connection. It must not block, and is neither stored nor encoded.
 	IsCallerGone func() bool

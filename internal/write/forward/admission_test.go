@@ -206,6 +206,41 @@ func TestAppendThatWaitsForCapacityEndsSoonAfterTheQuorum(t *testing.T) {
 	h.requireResult("x", problem.OutcomeUnknown)
 }
 
+// loss-3120.
+func TestOnlyCopyOutlastsTheLossOfTheQuorum(t *testing.T) {
+	stalledView := makeView(1, "a")
+	stalledView.IsCommitStalled = true
+	for _, isStall := range []bool{false, true} {
+		h := newConnectedHarness(t)
+		submitOnlyCopy := func(requestID string, sequence uint64) {
+			entry := makeEntry(requestID, 1, 100)
+			entry.Append.WaitsForCapacity, entry.Append.IsOnlyCopy, entry.ChainPosition = true, true, chain.Position{ChainID: 1, Sequence: sequence}
+			h.submitEntry(entry, time.Minute)
+		}
+		submitOnlyCopy("before", 0)
+		if sends := h.requireSends("a", "before"); isStall {
+			h.announceView("a", stalledView)
+			h.answerCopy(sends[0], problem.NoQuorum)
+		} else {
+			for _, voter := range voterNames {
+				h.Disconnect(h.now, voter)
+			}
+		}
+		h.advanceTime(2 * quorumWait)
+		submitOnlyCopy("during", 1)
+		h.advanceTime(2 * quorumWait)
+		h.requirePending("before")
+		h.requirePending("during")
+		h.sends = nil
+		h.connectVoter("b", makeView(2, "b"))
+		h.advanceTime(time.Second)
+		for _, send := range h.requireSends("b", "before", "during") {
+			h.answerCopy(send, "")
+			h.requireResult(send.Request.Append.RequestID, "")
+		}
+	}
+}
+
 func TestQueuedAppendExpiresAsNoQuorumOnlyWithoutAServingLeader(t *testing.T) {
 	stalledView := makeView(1, "a")
 	stalledView.IsCommitStalled = true

@@ -79,6 +79,11 @@ func (a *attempt[Token]) getCheckTime(now clock.Instant) clock.Instant {
 	return a.deadline
 }
 
+// waitsForQuorum reports whether the append outlasts an outage until its deadline, because a refusal would lose it.
+func (a *attempt[Token]) waitsForQuorum() bool {
+	return a.entry.Append.IsOnlyCopy && a.entry.Append.WaitsForCapacity && !a.isForPeer
+}
+
 // mayCommit reports whether the attempt is an append with a copy that was not refused.
 func (a *attempt[Token]) mayCommit() bool {
 	return a.kind == KindAppend && (a.unansweredCount > 0 || a.hasUnknownReply)

@@ -130,7 +130,7 @@ func (f *Forwarder[Token]) admitAttempt(now clock.Instant, a *attempt[Token]) (i
 		refusal = errClosed
 	case a.isForPeer && a.entry.Origin.Gateway == "" && !f.route.isDirect():
 		refusal = errNoDirectRoute
-	case f.IsRefusing(now):
+	case f.IsRefusing(now) && !a.waitsForQuorum():
 		refusal = errNoQuorum
 	default:
 		refusal = f.checkCapacity(now, a)
@@ -156,7 +156,7 @@ func (f *Forwarder[Token]) Tick(now clock.Instant) {
 	f.tickRelay(now)
 	for a := f.pending.findDue(now); a != nil; a = f.pending.findDue(now) {
 		switch {
-		case now >= a.deadline || a.entry.Append.WaitsForCapacity && (f.IsRefusing(now) || f.isCommitStalled()):
+		case now >= a.deadline || a.entry.Append.WaitsForCapacity && !a.waitsForQuorum() && (f.IsRefusing(now) || f.isCommitStalled()):
 			f.expireAttempt(now, a)
 		case a.isRetryScheduled:
 			f.resendAttempt(now, a)

@@ -104,7 +104,7 @@ func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], f
 	case isMisrouted && f.route.isIndirect && !isFromRelay && !a.isForPeer:
 		f.router.excludeIntermediary(f.route.voter)
 		f.updateRoute(now, now)
-	case isMisrouted || code == problem.OutcomeUnknown || a.mayCommit() || f.lacksCapacity(a, code):
+	case isMisrouted || code == problem.OutcomeUnknown || a.mayCommit() || f.lacksCapacity(a, code) || code == problem.NoQuorum && a.waitsForQuorum():
 		a.isRetryScheduled = true
 		f.pending.setDueTime(a, min(now.Add(retryBackoff.GetNthDelay(int(a.copyCount)-1)), a.deadline))
 	default:
