@@ -43,8 +43,12 @@ func (t *tieredLog) fetchArchivedState(ctx context.Context, appliedIndex event.I
 
 // findKafkaSequenceStart is sequencer.Sequencer.FindKafkaSequenceStart.
 func (c *consensus) findKafkaSequenceStart(producerName string) (start int64, appliedIndex event.Index) {
-	entry, applied := c.state.GetWithPosition(kafkastate.GetProducerEntryKey(producerName))
-	return kafkastate.GetSequenceStart(entry), applied.Index
+	view := c.state.GetConditionView()
+	if view == nil {
+		return 0, 0
+	}
+	entry, _ := view.GetEntry(kafkastate.GetProducerEntryKey(producerName))
+	return kafkastate.GetSequenceStart(entry), view.AppliedIndex
 }
 
 // CallState implements logstate.Caller.
