@@ -23,8 +23,8 @@ func newGapConfig(log *servicetest.Log) Config {
 		next, isEpoch := event.ParseKafkaEpoch(requestID)
 		page, _ := log.Read(ctx, service.ReadRequest{Limit: 100})
 		lastID, lastEnd := "", int64(0)
-		for record := range page.Records() {
-			if stored, isBatch := event.ParseKafkaSequences(record.RequestID, 0); isBatch && stored.ProducerKey == next.ProducerKey {
+		for record, err := range page.Records() {
+			if stored, isBatch := event.ParseKafkaSequences(record.RequestID, 0); err == nil && isBatch && stored.ProducerKey == next.ProducerKey {
 				lastID, lastEnd = record.RequestID, stored.End
 			}
 		}

@@ -30,7 +30,7 @@ type Machine struct {
 	entries     map[string]service.StateEntry
 	// producerEntries has the keys under KafkaProducerPrefix instead, so that no scan for other keys visits them.
 	producerEntries map[string]service.StateEntry
-	usages      [len(namespaces)]usage
+	usages          [len(namespaces)]usage
 	// attachmentBytes holds the sum of attachmentQuota.getChargedBytes for each namespace.
 	attachmentBytes [len(namespaces)]int
 	// patternUsages has the results of getCursorPattern as its keys.
