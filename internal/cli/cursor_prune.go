@@ -99,20 +99,26 @@ func omitRenewedCursors(ctx context.Context, cluster *client.Client, cursors []c
 func omitCaughtUpGroups(ctx context.Context, cluster *client.Client, cursors []client.CursorStatus, position client.Offset) ([]client.CursorStatus, error) {
 	type groupTopic struct{ group, topic string }
 	highestOffsets, partitions := map[groupTopic]client.Offset{}, map[groupTopic][]event.Partition{}
+	hasLag := map[groupTopic]bool{}
 	for _, cursor := range cursors {
 		if parsed := kafkastate.ParseCursorName(cursor.Name); parsed.Topic != event.WholeLogTopic {
 			key := groupTopic{parsed.Group, parsed.Topic}
+			hasLag[key] = hasLag[key] || cursor.Lag > 0
 			highestOffsets[key], partitions[key] = max(highestOffsets[key], cursor.NextOffset), append(partitions[key], event.Partition(parsed.Partition))
 		}
 	}
 	// Groups that read the same partitions share a search.
-	searches := map[string][]groupTopic{}
+	searches, isCaughtUp := map[string][]groupTopic{}, map[string]bool{}
 	for key, indexes := range partitions {
+		// A member of v0.4.0 would report the idle partitions of such a group as trimmed.
+		if !hasLag[key] {
+			isCaughtUp[key.group] = true
+			continue
+		}
 		slices.Sort(indexes)
 		searchKey := fmt.Sprint(key.topic, indexes)
 		searches[searchKey] = append(searches[searchKey], key)
 	}
-	isCaughtUp := map[string]bool{}
 	for _, keys := range searches {
 		filter, err := buildPartitionFilter(ctx, cluster, keys[0].topic, partitions[keys[0]])
 		if err != nil {

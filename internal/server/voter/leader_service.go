@@ -34,7 +34,7 @@ func (l leaderService) ConfirmCommit(ctx context.Context) (event.LogPosition, er
 	}
 	commit, err := read.GetResult(&summary)
 	if err == nil {
-		c.tieredLog.waitForEarlierTrims(ctx, commit)
+		err = c.tieredLog.waitForEarlierTrims(ctx, commit)
 	}
 	return commit, err
 }

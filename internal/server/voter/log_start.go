@@ -7,11 +7,12 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-// trimCheckTimeout bounds what waitForEarlierTrims adds to the first reads of a term. They normally wait for microseconds.
+// trimCheckTimeout is how long waitForEarlierTrims waits for a state that this voter's disk cannot rebuild.
 const trimCheckTimeout = 250 * time.Millisecond
 
 func (t *tieredLog) getTrim() logstate.Trim {
@@ -53,20 +54,20 @@ func (t *tieredLog) followTrims(ctx context.Context) {
 }
 
 // waitForEarlierTrims precedes a leader's confirmation of commit, which states the start of the log. The first ones of a term wait until
-// followTrims has the trims of earlier terms. They give up after trimCheckTimeout, because a state that is being rebuilt must not stop reads.
-func (t *tieredLog) waitForEarlierTrims(ctx context.Context, commit event.LogPosition) {
-	if event.Term(t.trimCheckTerm.Load()) == commit.Term {
-		return
+// followTrims has the trims of earlier terms, normally for microseconds. They give up only on a state that needs batches before this voter's
+// first: that may never be rebuilt, and the events must stay readable.
+func (t *tieredLog) waitForEarlierTrims(ctx context.Context, commit event.LogPosition) error {
+	for startTime := time.Now(); event.Term(t.trimCheckTerm.Load()) != commit.Term; {
+		entry, applied := t.consensus.state.GetWithPosition(logstate.TrimKey)
+		isCurrent := applied.Index >= commit.Index && t.getLogStart().Index >= logstate.FindTrim(entry).Last.Index
+		if isCurrent || applied.Index < t.Base().Index && time.Since(startTime) >= trimCheckTimeout {
+			t.trimCheckTerm.Store(uint64(commit.Term))
+		} else if !notify.Sleep(ctx, min(time.Millisecond+time.Since(startTime)/4, trimCheckTimeout)) {
+			return problem.Errorf(problem.Lagging, "the new leader does not know the start of the log until its replicated state has advanced from batch %d to %d; retry later",
+				applied.Index, commit.Index)
+		}
 	}
-	checkCtx, cancel := context.WithTimeout(ctx, trimCheckTimeout)
-	defer cancel()
-	state := t.consensus.state
-	_ = state.WaitUntil(checkCtx, func(machine *logstate.Machine) bool { return machine.LogPosition().Index >= commit.Index }) // The timeout ends the wait below too.
-	for t.getLogStart().Index < state.GetTrim().Last.Index && notify.Sleep(checkCtx, time.Millisecond) {
-	}
-	if ctx.Err() == nil {
-		t.trimCheckTerm.Store(uint64(commit.Term))
-	}
+	return nil
 }
 
 // removeTrimmedSegments runs on a voter without an archive. With one, the archiver removes them once they are uploaded.
