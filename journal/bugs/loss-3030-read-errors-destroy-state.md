@@ -6,4 +6,4 @@
 - **Fix:** `logstate/repair.go` records the failure and deletes nothing. A trimmed state stays in memory, and an untrimmed one is replayed. The voter reads the file again, and tries its own checkpoint, the leader and the archive. A damaged run is replaced by the rename of a verified copy, and a checkpoint only by a state that the local segments continue.
 - **Rejected:** Treating only checksum failures as damage. A sector that always returns EIO needs a replacement too, and real damage on all voters would still have cost every cursor.
 - **Cost:** A replay from the archive after such a failure writes no checkpoint until it reaches the local segments. A damaged state merges no runs.
-- **Tests:** `TestOnlyCopyOfTheStateOutlastsReadErrors`, and the case `read_errors_destroy_state_of_trimmed_log`.
+- **Tests:** `TestOnlyCopyOfTheStateOutlastsReadErrors`, and the cases `read_errors_destroy_state_of_trimmed_log` and `damaged_versions_leave_state_of_trimmed_log`.
