@@ -59,6 +59,12 @@ type Manifest struct {
 // GetEndOffset returns the highest end of the log that m states.
 func (m Manifest) GetEndOffset() event.Offset { return max(m.CommitEndOffset, m.LastObject.EndOffset) }
 
+// ContradictsPosition reports whether the committed log that m states cannot contain position.
+func (m Manifest) ContradictsPosition(position event.LogPosition) bool {
+	return position.Index == m.Commit.Index && position.Checksum != m.Commit.Checksum ||
+		position.Index < m.Commit.Index && position.EndOffset > m.CommitEndOffset
+}
+
 // ManifestObject names an object, and the last batch in it.
 type ManifestObject struct {
 	Key       string       `json:"key"`

@@ -147,15 +147,15 @@ func (r *Reader) MeasureObjectsAfter(ctx context.Context, catalog Catalog, trimm
 	return objectCount, 0, nil
 }
 
-// CheckInheritedObjects fails if another cluster's trim has expired objects that the log of this voter, which is to start a cluster, still has.
+// checkInheritedObjects fails if another cluster's trim has expired objects that the log of this voter, which is to start a cluster, still has.
 // Only the manifest of a running cluster keeps them.
-func (a *Archiver) CheckInheritedObjects(ctx context.Context) error {
+func (a *Archiver) checkInheritedObjects(ctx context.Context, parentID event.ClusterID) error {
 	catalog := a.getRecord().Catalog
 	start := findTrim(a.voter).Last
 	if start.Index < catalog.GetStart().Index {
 		start = catalog.GetStart()
 	}
-	if start.Index >= catalog.GetLast().End.Index {
+	if start.Index >= min(catalog.GetLast().End.Index, a.voter.GetBase().Index) {
 		return nil
 	}
 	found, err := a.reader.findObject(ctx, catalog, feedplan.AtIndex(start.Index+1))
@@ -173,14 +173,13 @@ func (a *Archiver) CheckInheritedObjects(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	lineage, _ := a.getLineage(a.voter.GetClusterID())
 	// The parent may be deleting an object that still exists.
 	index := slices.IndexFunc(survey, func(cluster trimplan.Cluster) bool {
-		return cluster.ExpiredIndex >= endIndex && (isMissing || cluster.ID == lineage.ParentID)
+		return cluster.ExpiredIndex >= endIndex && (isMissing || cluster.ID == parentID)
 	})
 	if index < 0 {
 		return nil
 	}
 	return fmt.Errorf("this log starts at offset %d, and a trim of cluster %s has since passed its grace period, which deletes those events from the archive %s; "+
-		"run `quorlog restore` again, or pass --accept-loss to start without them", start.EndOffset, survey[index].ID, a.config.Store)
+		"run `quorlog restore` now, or pass --accept-loss to `cluster create` to start without them", start.EndOffset, survey[index].ID, a.config.Store)
 }

@@ -31,7 +31,10 @@ func (a *Archiver) checkParentFrom(ctx context.Context, lineage Lineage, inherit
 				a.config.Store, inherited.ClusterID)
 		}
 	}
-	if err := a.CheckSuccessor(ctx, lineage); err != nil || acceptsLoss || lineage.Purpose != PurposeSupersede {
+	if err := a.CheckSuccessor(ctx, lineage); err != nil || acceptsLoss {
+		return err
+	}
+	if err := a.checkInheritedObjects(ctx, lineage.ParentID); err != nil || lineage.Purpose != PurposeSupersede {
 		return err
 	}
 	return a.checkParentEnd(ctx, lineage, inherited)

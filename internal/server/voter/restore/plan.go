@@ -40,6 +40,9 @@ type Result struct {
 	LaterRevocationCount int `json:"later_revocation_count,omitempty"`
 	// DeniedObjects has the keys of the objects outside the restored log whose revocations are unknown, because the store denies access.
 	DeniedObjects []string `json:"denied_objects,omitempty"`
+
+	// isTailContradicted means that the manifest states other batches than those after ProvenEndOffset.
+	isTailContradicted bool
 }
 
 // SourceSummary describes one copy of the selected cluster's log.
@@ -108,6 +111,9 @@ func (r *Result) checkEnd(config Config) error {
 	case r.EndOffset < config.MinEndOffset:
 		return fmt.Errorf("--min-end-offset is %d, and the restored log would end at offset %d, at %s; add a newer copy with --source or --archive%s",
 			config.MinEndOffset, r.EndOffset, r.EndTime.Format(time.RFC3339), formatList(r.Losses))
+	case r.isTailContradicted && r.ProvenEndOffset < config.MinEndOffset:
+		return fmt.Errorf("--min-end-offset is %d, and the manifest shows that the sources' events from offset %d on are not all the committed ones; "+
+			"add a newer copy with --source or --archive%s", config.MinEndOffset, r.ProvenEndOffset, formatList(r.Losses))
 	case r.EndOffset != r.AvailableEndOffset && r.EndOffset != r.ProvenEndOffset:
 		r.Losses = append(r.Losses, fmt.Sprintf("--end-offset %d discards the events from there to offset %d.", r.EndOffset, r.AvailableEndOffset))
 	}

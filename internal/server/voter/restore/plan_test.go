@@ -58,13 +58,19 @@ func TestManifestShowsWhatTheArchiveLacks(t *testing.T) {
 	requireRestoredLog(t, Config{Store: store, MinEndOffset: 10}, log)
 	requireFailure(t, Config{Store: store, MinEndOffset: 11, AcceptsLoss: true}, "--min-end-offset is 11")
 
-	manifest := archive.Manifest{LastObject: archive.NewManifestObject(catalog.GetLast()), CommitEndOffset: 12}
+	extended := extendLog(log, 1, 2, 99, "later")
+	manifest := archive.Manifest{
+		LastObject: archive.NewManifestObject(catalog.GetLast()), CommitEndOffset: 12, Commit: archive.ManifestCommit{Index: 12, Checksum: extended[11].Checksum()},
+	}
 	RequireNoError(t, registerVoters(t, store, testClusterID).WriteManifest(t.Context(), manifest))
 	requireFailure(t, Config{Store: store}, "had reached offset 12", "--end-offset 10")
+	uncommitted := Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", extendLog(log, 1, 4, 10, "uncommitted"))}}
+	requireFailure(t, uncommitted, "had reached offset 12", "--end-offset 14")
+	uncommitted.MinEndOffset, uncommitted.AcceptsLoss = 12, true
+	requireFailure(t, uncommitted, "--min-end-offset is 12")
 
 	RequireNoError(t, os.Remove(findObjectPath(t, store, 2)))
 	requireFailure(t, Config{Store: store}, catalog.GetLast().GetKey(), "--end-offset 5")
-	extended := extendLog(log, 1, 2, 99, "later")
 	requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", extended)}}, extended)
 
 	manifestPath := filepath.Join(store.String(), testClusterID.String(), "manifest")

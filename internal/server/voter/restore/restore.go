@@ -152,6 +152,7 @@ func (s *selection) mergeSources(ctx context.Context, config Config, built *outp
 		longestEndOffset = max(longestEndOffset, current.last.EndOffset)
 	}
 	var unproven []event.LogPosition
+	manifest := s.manifests[s.clusterID]
 	for ctx.Err() == nil {
 		batch, holders, err := merged.peekBatch()
 		if err == nil && batch == nil && s.fillGap(ctx, merged) {
@@ -168,7 +169,8 @@ func (s *selection) mergeSources(ctx context.Context, config Config, built *outp
 			return err
 		case batch == nil:
 			result.Losses = append(result.Losses, merged.listGapLosses()...)
-			if manifest := s.manifests[s.clusterID]; manifest.CommitEndOffset > merged.logPosition.EndOffset {
+			// The offsets of unproven batches may have been given to other events.
+			if manifest.CommitEndOffset > max(result.ProvenEndOffset, base.EndOffset) {
 				result.Losses = append(result.Losses, fmt.Sprintf("The manifest states that the committed log had reached offset %d at %s.",
 					manifest.CommitEndOffset, manifest.UpdateTime.Format(time.RFC3339)))
 			}
@@ -186,9 +188,12 @@ func (s *selection) mergeSources(ctx context.Context, config Config, built *outp
 			result.AvailableEndOffset, result.DiscardedBranches = merged.logPosition.EndOffset, merged.listDiscarded(result.EndOffset)
 			return nil
 		}
+		merged.acceptBatch(batch, holders)
 		// A replicated state has applied only committed batches.
-		if merged.acceptBatch(batch, holders); batch.LogPosition() == s.origin.end {
+		if batch.LogPosition() == s.origin.end || manifest.Commit == (archive.ManifestCommit{Index: batch.Index(), Checksum: batch.Checksum()}) {
 			merged.provenIndex = max(merged.provenIndex, batch.Index())
+		} else if manifest.ContradictsPosition(batch.LogPosition()) {
+			result.isTailContradicted = true
 		}
 		for unproven = append(unproven, batch.LogPosition()); len(unproven) > 0 && unproven[0].Index <= merged.provenIndex; unproven = unproven[1:] {
 			result.ProvenEndOffset, s.provenEndIndex = unproven[0].EndOffset, unproven[0].Index
