@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -66,5 +67,24 @@ func TestOnlyCopyOfTheStateOutlastsReadErrors(t *testing.T) {
 			}
 			expectStoredVersions(t, client)
 		})
+	}
+}
+
+// The caller removes segments that only this checkpoint replaces.
+func TestCheckpointIsNotReadBeforeItIsDurable(t *testing.T) {
+	disk := vfs.NewMemory()
+	if err := disk.MkdirAll("/data"); err != nil {
+		t.Fatal(err)
+	}
+	replica := OpenReplica(Config{FS: disk, DataDirectory: "/data", GetClusterID: func() event.ClusterID { return testClusterID }})
+	disk.SetFaultHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationSyncDirectory {
+			return syscall.EIO
+		}
+		return nil
+	})
+	writeError := replica.storeSnapshot(testClusterID, replica.machine.Encode())
+	if _, err := replica.ReadCheckpoint(); writeError == nil || err == nil {
+		t.Errorf("the write returned %v and the read %v, expected two errors", writeError, err)
 	}
 }

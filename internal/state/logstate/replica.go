@@ -72,6 +72,10 @@ type Replica struct {
 	lookups          chan *VersionLookup
 	queuedLookupKeys atomic.Int64
 
+	// checkpointMutex hides a new checkpoint until its rename is durable. A failed write, or a killed process, may leave one that is not.
+	checkpointMutex      sync.Mutex
+	isCheckpointUnsynced bool
+
 	mutex   sync.Mutex
 	machine *Machine
 	// cancelRead ends the read on behalf of machine, once that is replaced.
@@ -88,7 +92,7 @@ type Replica struct {
 
 // OpenReplica loads the checkpoint. If that is unusable, Run repairs or replaces it.
 func OpenReplica(config Config) *Replica {
-	r := &Replica{config: config, cancelRead: func() {}, lookups: make(chan *VersionLookup, maxQueuedLookups)}
+	r := &Replica{config: config, cancelRead: func() {}, isCheckpointUnsynced: true, lookups: make(chan *VersionLookup, maxQueuedLookups)}
 	r.damage.runs = map[uint64]*keyversion.ReadError{}
 	r.loadCheckpoint()
 	r.publishTrimLocked()
@@ -269,7 +273,7 @@ func (r *Replica) writeCheckpointIfDue(minReplayBytes int) {
 	machine, isConfirmed := r.machine, r.GetConditionView() != nil
 	snapshot, runs, end := machine.Encode(), machine.versions.ListRuns(), machine.logPosition
 	r.mutex.Unlock()
-	if err := writeSnapshot(r.config.FS, r.config.DataDirectory, clusterID, snapshot); err != nil {
+	if err := r.storeSnapshot(clusterID, snapshot); err != nil {
 		r.config.Logger.Warn("cannot write the checkpoint of the replicated state", "error", err)
 		return
 	}
@@ -286,9 +290,25 @@ func (r *Replica) writeCheckpointIfDue(minReplayBytes int) {
 	}
 }
 
-// ReadCheckpoint returns the state from which a restart would replay the log.
+// ReadCheckpoint returns the state from which a restart would replay the log, even after a power loss.
 func (r *Replica) ReadCheckpoint() (*Machine, error) {
+	r.checkpointMutex.Lock()
+	defer r.checkpointMutex.Unlock()
+	if r.isCheckpointUnsynced {
+		if err := r.config.FS.SyncDirectory(r.config.DataDirectory); err != nil {
+			return nil, err
+		}
+		r.isCheckpointUnsynced = false
+	}
 	return ReadCheckpoint(r.config.FS, r.config.DataDirectory, r.config.GetClusterID())
+}
+
+func (r *Replica) storeSnapshot(clusterID event.ClusterID, snapshot []byte) error {
+	r.checkpointMutex.Lock()
+	defer r.checkpointMutex.Unlock()
+	err := writeSnapshot(r.config.FS, r.config.DataDirectory, clusterID, snapshot)
+	r.isCheckpointUnsynced = err != nil
+	return err
 }
 
 // RequestCheckpoint makes a checkpoint due, and does not wait for it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 
@@ -211,13 +212,28 @@ func (s *selection) checkTrimmedEnd(ctx context.Context, reader *archive.Reader,
 	return nil
 }
 
-// copyIndex makes the key versions, and the index of every target, start from the origin's.
-func (s *selection) copyIndex(ctx context.Context, reader *archive.Reader, built *output) error {
-	err := built.storeVersions(ctx)
+// checkVersionRead takes the result of a read of the origin's key versions, and excludes the states with a damaged run.
+func (s *selection) checkVersionRead(err error) error {
 	if failure, isReadError := errors.AsType[*keyversion.ReadError](err); isReadError && errors.Is(err, keyversion.ErrDamaged) && !s.limits.isDamaged(failure.Run) {
 		s.limits.damagedVersions, s.limits.gapLoss, s.limits.skipsLastObject = append(s.limits.damagedVersions, failure.Run), "", false
 		return errOriginChanged
-	} else if err != nil {
+	}
+	return err
+}
+
+// verifyTrimmedVersions keeps a plan from offering an end that depends on damaged key versions. A log without a trim can replace them.
+func (s *selection) verifyTrimmedVersions(ctx context.Context) (err error) {
+	for _, run := range s.origin.state.GetVersions().ListRuns() {
+		if err == nil && s.origin.state.GetTrim().Last.Index > 0 {
+			err = run.CopyTo(ctx, io.Discard)
+		}
+	}
+	return s.checkVersionRead(err)
+}
+
+// copyIndex makes the key versions, and the index of every target, start from the origin's.
+func (s *selection) copyIndex(ctx context.Context, reader *archive.Reader, built *output) error {
+	if err := s.checkVersionRead(built.storeVersions(ctx)); err != nil {
 		return err
 	}
 	for _, current := range built.targets {

@@ -14,8 +14,10 @@ import (
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/state/keyversion"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
@@ -307,4 +309,23 @@ func TestUnusedObjectHidesNoLostOne(t *testing.T) {
 		}
 	}
 	requireFailure(t, Config{Store: store}, "lacks 1 objects before offset 57")
+}
+
+func TestPlanOffersNoEndThatNeedsDamagedKeyVersions(t *testing.T) {
+	log := buildTrimmedLog(t)
+	topic := logstate.EncodeTopic(service.Topic{Name: "payments", PartitionCount: 1, IsVersioned: true})
+	log = append(log, buildControlBatch(segmenttest.GetLogPosition(log), event.StateWrite{Key: logstate.TopicPrefix + "payments", Value: topic}))
+	directory, state := writeVoter(t, "a", log), replayState(t, log)
+	versions, runs := state.GetVersions(), keyversion.Directory{FS: vfs.OS, Path: directory}
+	versions.Set(keyversion.JoinKey("payments", "key"), service.KeyVersion{Version: 1}, 1)
+	segmenttest.RequireNoError(t, errors.Join(versions.MoveTo(t.Context(), runs), logstate.WriteCheckpoint(vfs.OS, directory, testClusterID, state)))
+	removeFirstSegments(t, directory, 1)
+	for _, expected := range []event.Offset{58, 0} {
+		plan, err := Run(t.Context(), Config{SourceDirectories: []string{directory}, ReportProgress: func(_, _ event.Offset) {}})
+		if err != nil || plan.EndOffset != expected {
+			t.Fatalf("the plan ends at offset %d with the error %v, expected offset %d", plan.EndOffset, err, expected)
+		}
+		run := versions.ListRuns()[0]
+		segmenttest.RequireNoError(t, os.WriteFile(runs.GetRunPath(run.ID), make([]byte, run.CountBytes()), 0o600))
+	}
 }

@@ -88,6 +88,8 @@ func runAttempt(ctx context.Context, config Config, limits *originLimits) (Resul
 		if err := copies.copyIndex(ctx, reader, built); err != nil {
 			return Result{}, err
 		}
+	} else if err := copies.verifyTrimmedVersions(ctx); err != nil {
+		return Result{}, err
 	}
 	if err = copies.mergeSources(ctx, config, built, &result); err == nil {
 		err = copies.readRemainingBatches(ctx)
