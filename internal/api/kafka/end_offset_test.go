@@ -9,11 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -130,6 +132,41 @@ func TestInterruptedSearchFailsAndItsRetriesContinueIt(t *testing.T) {
 					t.Fatalf("attempt %d for timestamp %d got %+v, expected offset %d", attemptCount, timestamp, result, expected[i])
 				}
 			}
+		}
+	}
+}
+
+// trimmedReader refuses the offsets below startOffset, and begins each search by time there.
+type trimmedReader struct {
+	service.Reader
+	startOffset atomic.Uint64
+}
+
+func (r *trimmedReader) getLogStart() event.LogPosition {
+	return event.LogPosition{EndOffset: event.Offset(r.startOffset.Load())}
+}
+
+func (r *trimmedReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if !request.Since.IsZero() {
+		request.From, request.Since = r.getLogStart().EndOffset, time.Time{}
+	} else if request.From < r.getLogStart().EndOffset {
+		return service.Page{}, problem.NewTrimmed(r.startOffset.Load())
+	}
+	return r.Reader.Read(ctx, request)
+}
+
+func TestInterruptedSearchForgetsATrimmedResult(t *testing.T) {
+	log := newUncountedLog()
+	config, reader := newConfig(log), &trimmedReader{Reader: &interruptingReader{Reader: log, period: 6}}
+	config.Backend.Reader, config.Backend.GetLogStart = reader, reader.getLogStart
+	commitEvents(t, log, "scans", 0, 10, 1)
+	commitEvents(t, log, "payments", 0, 50_000, 0)
+	conn := dialNewServer(t, config)
+	request := &kmsg.ListOffsetsRequest{Topics: []kmsg.ListOffsetsRequestTopic{{Topic: "scans", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{}, {Partition: 1}}}}}
+	for _, startOffset := range []int64{0, 5} {
+		reader.startOffset.Store(uint64(startOffset))
+		if results := conn.roundTrip(request).(*kmsg.ListOffsetsResponse).Topics[0].Partitions; results[0].Offset != startOffset || startOffset == 0 && results[1].ErrorCode == 0 {
+			t.Fatalf("got %+v, expected offset %d, and the first search to be interrupted", results, startOffset)
 		}
 	}
 }
