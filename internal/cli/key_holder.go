@@ -18,13 +18,18 @@ import (
 // bindInspectionClient is bindVoterClient for an action that needs no quorum, and so gets no_quorum only
 // from a member without a list of revoked tokens. It then repeats action with auth.ScopeKeyHolder.
 func (f *connectionFlags) bindInspectionClient(action clientAction) func(*cobra.Command, []string) error {
+	return f.bindKeyHolderClient(newInspectionClaims, action)
+}
+
+// bindKeyHolderClient is bindInspectionClient with the claims from newClaims.
+func (f *connectionFlags) bindKeyHolderClient(newClaims func(ownClaims auth.Claims) auth.Claims, action clientAction) func(*cobra.Command, []string) error {
 	run := f.bindVoterClient(action)
 	return func(command *cobra.Command, arguments []string) error {
 		err := run(command, arguments)
 		if !errors.Is(err, client.ErrNoQuorum) {
 			return err
 		}
-		if f.keyHolderToken = f.signKeyHolderToken(newInspectionClaims); f.keyHolderToken == "" {
+		if f.keyHolderToken = f.signKeyHolderToken(newClaims); f.keyHolderToken == "" {
 			return err
 		}
 		return run(command, arguments)

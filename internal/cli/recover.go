@@ -7,10 +7,13 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -35,7 +38,7 @@ attestation can lose acknowledged events.`,
 		Args: rejectArguments,
 	}
 	options.connection = addConnectionFlags(command)
-	command.RunE = options.connection.bindInspectionClient(options.run)
+	command.RunE = options.connection.bindKeyHolderClient(newAttestationClaims, options.run)
 	command.Flags().BoolVar(&options.isNotRestored, "attest-not-restored", false, "attest that no waiting voter's disk was restored from an image")
 	return command
 }
@@ -43,6 +46,11 @@ attestation can lose acknowledged events.`,
 func (o *recoverOptions) run(command *cobra.Command, cluster *client.Client, _ []string) error {
 	ctx, output := command.Context(), command.OutOrStdout()
 	report, err := fetchReport(ctx, cluster, o.connection.timeout)
+	// Just after a majority has started, some of its voters have yet to fetch the others' revocations.
+	for deadline := time.Now().Add(auth.StartupTimeout); err == nil && time.Now().Before(deadline) &&
+		slices.ContainsFunc(report.Voters, func(voter voterReport) bool { return voter.lacksTokenList }) && notify.Sleep(ctx, formationPollInterval); {
+		report, err = fetchReport(ctx, cluster, o.connection.timeout)
+	}
 	if err != nil {
 		return err
 	}

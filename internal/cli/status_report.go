@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -50,6 +51,8 @@ type voterReport struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Error   string `json:"error,omitempty"`
+	// lacksTokenList means that the voter runs, and could not check the token yet.
+	lacksTokenList bool
 	*client.Status
 }
 
@@ -133,7 +136,7 @@ func (v voterReport) isReady() bool { return v.Status != nil && v.IsReady }
 func (v *voterReport) fetchStatus(ctx context.Context, cluster *client.Client) {
 	switch status, err := cluster.GetStatus(ctx, v.Address); {
 	case err != nil:
-		v.Error = err.Error()
+		v.Error, v.lacksTokenList = err.Error(), errors.Is(err, client.ErrNoQuorum)
 	case status.Name != v.Name:
 		v.Error = fmt.Sprintf("the member at %s is %s", v.Address, status.Name)
 	default:

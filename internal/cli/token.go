@@ -79,12 +79,14 @@ func newTokenRevokeCommand() *cobra.Command {
 		Use:   "revoke ID|NAME",
 		Short: "Revoke a token permanently, on every member",
 		Long: `Revoke a token permanently. The command takes about 5 s. Once it has returned, the token can
-change nothing and read no newer event, also on a member that is cut off or paused.`,
+change nothing and read no newer event, also on a member that is cut off or paused.
+It fails if the archive does not have the revocation within --timeout.`,
 		Args: cobra.ExactArgs(1),
 	}
 	connection := addConnectionFlags(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		var record tokenstore.Record
+		var admin tokenstore.Admin
 		err := runTokenSession(command.Context(), connection, func(ctx context.Context, session tokenSession) (err error) {
 			if record, err = session.findRecord(ctx, arguments[0], selectUnrevoked); err != nil {
 				return err
@@ -92,19 +94,28 @@ change nothing and read no newer event, also on a member that is cut off or paus
 			if record.ID == session.ownClaims.ID {
 				return errors.New("this command itself uses that token; create another admin token, and revoke this one with --token-file")
 			}
-			record.IsRevoked = true
+			record.IsRevoked, admin = true, session.Admin
 			return session.PutRecord(ctx, record)
 		})
 		if err != nil {
 			return err
 		}
-		if !notify.Sleep(command.Context(), auth.RevocationDelay) {
+		// The upload usually ends during the delay.
+		ctx, cancel := context.WithTimeout(command.Context(), auth.RevocationDelay+connection.timeout)
+		defer cancel()
+		effectTime := time.Now().Add(auth.RevocationDelay)
+		archiveError := admin.WaitUntilArchived(ctx, record.ID)
+		if !notify.Sleep(command.Context(), time.Until(effectTime)) {
 			return fmt.Errorf("interrupted; the revocation has committed, and takes effect on every member within %.1f s", auth.RevocationDelay.Seconds())
 		}
 		if record.Name == "" {
 			fmt.Fprintf(command.OutOrStdout(), "Revoked the ID %s. The cluster listed no token with it, so check it for typing errors.\n", record.ID)
 		} else {
 			fmt.Fprintf(command.OutOrStdout(), "Revoked the token %s with ID %s.\n", escapeText(record.Name), record.ID)
+		}
+		if archiveError != nil {
+			return fmt.Errorf("every member refuses the token, but a restore from the archive may not: %w; "+
+				"see `quorlog status` for the archive's state, and repeat this command until it succeeds", archiveError)
 		}
 		return nil
 	}

@@ -155,7 +155,7 @@ func selectNewest(records []tokenstore.Record) (tokenstore.Record, bool) {
 		}
 	}
 	return newest, newest.IsRevoked || !slices.ContainsFunc(records, func(record tokenstore.Record) bool {
-		return !record.IsRevoked && (record.Name != newest.Name || !reflect.DeepEqual(record.Limits, newest.Limits) ||
+		return !record.IsRevoked && (record.Name != newest.Name || !reflect.DeepEqual(record.Limits, newest.Limits) || record.Quota != newest.Quota ||
 			!slices.Equal(slices.Sorted(slices.Values(record.Scopes)), slices.Sorted(slices.Values(newest.Scopes))))
 	})
 }

@@ -38,7 +38,9 @@ func TestSelectNewestOrdersByCreation(t *testing.T) {
 func TestSelectNewestNeedsEqualPermissions(t *testing.T) {
 	newest, admin, limited := newTokenRecord(9, false, time.Time{}), newTokenRecord(5, false, time.Time{}), newTokenRecord(5, false, time.Time{})
 	admin.Scopes, limited.Topics = []auth.Scope{auth.ScopeAdmin}, []string{"payments"}
-	for _, other := range []tokenstore.Record{admin, limited} {
+	throttled := newTokenRecord(5, false, time.Time{})
+	throttled.MaxRate = 10
+	for _, other := range []tokenstore.Record{admin, limited, throttled} {
 		for _, other.IsRevoked = range []bool{false, true} {
 			if _, isUnambiguous := selectNewest([]tokenstore.Record{newest, other}); isUnambiguous != other.IsRevoked {
 				t.Errorf("beside %+v, isUnambiguous is %t, expected %t", other, isUnambiguous, other.IsRevoked)

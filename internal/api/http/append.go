@@ -92,6 +92,10 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 	if err := h.checkAppendHistory(request.Context(), response, query, &encoded); err != nil {
 		return err
 	}
+	// The check of the history may have waited for a leader.
+	if err := auth.GetGrant(request.Context()).RequireLease(); err != nil {
+		return err
+	}
 	result := startAppend(h.backend.Appender, getCaller(request).identify(encoded), chain.Position{}, deadline).waitForResult()
 	if result.failure != nil {
 		return result.failure

@@ -76,10 +76,15 @@ func authorizeLines(grant *auth.Grant, lines []decodedLine) {
 	for index := range lines {
 		if line := &lines[index]; line.err == nil {
 			if err := cmp.Or(refusal, grant.AuthorizeAppend(&line.request)); err != nil {
-				*line = decodedLine{err: err, statedIDs: []string{line.request.RequestID}}
+				line.refuse(err)
 			}
 		}
 	}
+}
+
+// refuse keeps the request ID of a valid line, so that the lines that depend on it fail too.
+func (l *decodedLine) refuse(err error) {
+	*l = decodedLine{err: err, statedIDs: []string{l.request.RequestID}}
 }
 
 // closeWithGrant ends a tail or an upload when its token ends, unless stop is called first.

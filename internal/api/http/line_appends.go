@@ -50,7 +50,9 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 		for i := range group {
 			line := &group[i]
 			if line.err == nil && line.request.Conditions != "" {
-				line.err = h.checkAppendHistory(request.Context(), response, query, &line.request)
+				if err := h.checkAppendHistory(request.Context(), response, query, &line.request); err != nil {
+					line.refuse(err)
+				}
 			}
 			groupBytes += getLineBytes(&line.request, line.statedIDs) + lineOverheadBytes
 		}
@@ -84,7 +86,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	return nil
 }
 
-// checkUploadAccess repeats the authorization of lines, which may have waited for their quota since.
+// checkUploadAccess repeats the authorization of lines, which may have waited for earlier lines or their quota since.
 func (h *handler) checkUploadAccess(grant *auth.Grant) *problem.Error {
 	if h.serving.Err() != nil {
 		return errUploadInterrupted
@@ -97,10 +99,6 @@ func (h *handler) checkUploadAccess(grant *auth.Grant) *problem.Error {
 func (h *handler) submitLines(pipeline *linePipeline, lines []decodedLine) {
 	for i, line := range lines {
 		pipeline.hasDependentLine = pipeline.hasDependentLine || line.request.After != ""
-		var accessFailure *problem.Error
-		if line.request.Quota != nil {
-			accessFailure = pipeline.checkAccess()
-		}
 		switch {
 		case pipeline.isFull():
 			pipeline.addRefusal(errTooManyResults)
@@ -108,8 +106,6 @@ func (h *handler) submitLines(pipeline *linePipeline, lines []decodedLine) {
 			pipeline.addRefusal(errUploadInterrupted)
 		case line.err != nil:
 			pipeline.addRefusal(problem.Convert(line.err, problem.InvalidRequest), line.statedIDs...)
-		case accessFailure != nil:
-			pipeline.addRefusal(accessFailure, line.request.RequestID)
 		case i+1 < len(lines):
 			pipeline.addAppend(&lines[i], lines[i+1].request.After == line.request.RequestID)
 		default:

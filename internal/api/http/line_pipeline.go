@@ -134,15 +134,21 @@ func (p *linePipeline) startLine(request event.Append, hasDependent bool) pendin
 	chained, isSuccessor := request, p.last.pendingAppend != nil
 	switch {
 	case isSuccessor:
-		chained.After = cmp.Or(request.After, p.last.request.RequestID)
-		p.position.Sequence++
 	case p.failedIDs.contains(request.After):
 		return newRefusedLine(request, errPredecessorLineFailed)
 	case p.hasRefusedLine && request.After != "" && p.isAbsent(request.After) && p.isAbsent(request.RequestID):
 		// The leader would wait until the deadline for what is probably a refused line.
 		detail := fmt.Sprintf("after names request ID %q, which is not in the log; append that request first", request.After)
 		return newRefusedLine(request, &problem.Error{Code: problem.PredecessorMissing, Detail: detail})
-	default:
+	}
+	// This follows every wait of the line.
+	if failure := p.checkAccess(); failure != nil {
+		return newRefusedLine(request, failure)
+	}
+	if isSuccessor {
+		chained.After = cmp.Or(request.After, p.last.request.RequestID)
+		p.position.Sequence++
+	} else {
 		p.position = chain.Position{ChainID: chain.NewID()}
 	}
 	p.lastAbsentID, p.position.SkipsConflict = "", !hasDependent

@@ -33,7 +33,8 @@ func (h *handler) serveWithoutRevocationList(response http.ResponseWriter, reque
 		return h.writeDocument(response, request, map[string][]service.Member{"members": {{Name: status.Name, Role: status.Role, State: service.Alive}}})
 	}
 	return h.writeDocument(response, request, service.Status{
-		Name: status.Name, Role: status.Role, State: status.State, WaitingFor: status.WaitingFor, Warnings: []string{service.ReducedStatusWarning},
+		Name: status.Name, Role: status.Role, State: status.State, WaitingFor: status.WaitingFor, AcceptedAttestation: status.AcceptedAttestation,
+		Warnings: []string{service.ReducedStatusWarning},
 	})
 }
 

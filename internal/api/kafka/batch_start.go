@@ -245,6 +245,10 @@ func (c *connection) formatEpochClaim(pending *pendingBatch) string {
 func (c *connection) startAppend(ctx context.Context, produce *pendingProduce, pending *pendingBatch, index int) error {
 	request, usesSplitWindow := pending.appends[index], pending.plan.IsSplit || !pending.run.IsIdempotent()
 	charge, err := c.chargeAppend(ctx, request.Size()+appendOverheadBytes, usesSplitWindow)
+	if err == nil {
+		// This follows every wait of the append: for its quota, its memory, its producer's entry and the windows.
+		err = produce.received.grant.RequireLease()
+	}
 	var position chain.Position
 	if err == nil {
 		pending.run.update(func(run *kafkaproducer.Run) { position, err = run.TakePosition() })

@@ -28,7 +28,7 @@ func (c *connection) waitForQuota(ctx context.Context, produce *pendingProduce) 
 	if limit == nil || received.authorizationError != nil || c.checkProduce(body) != nil {
 		return charge, nil
 	}
-	charge.QuotaUse = service.QuotaUse{TokenName: received.grant.GetTokenName(), Quota: *limit, SenderID: uint64(c.id)}
+	charge.QuotaUse = service.QuotaUse{TokenName: received.grant.GetTokenName(), Quota: limit.Quota, SenderID: uint64(c.id)}
 	for _, produced := range body.batches {
 		if batch, err := kafkarecord.ParseHeader(produced.encoded); err == nil {
 			charge.EventCount += min(max(int(batch.Header.NumRecords), 0), len(produced.encoded))

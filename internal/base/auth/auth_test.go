@@ -101,6 +101,10 @@ func TestEventsNeedConfirmedRevocations(t *testing.T) {
 			}
 		}
 		authenticator.AddRevocations(nil)
+		if err := grant.Authorize(ScopeAdmin); !errors.Is(err, problem.NoQuorum) {
+			t.Errorf("scope admin with only one voter's list: %v, expected no_quorum", err)
+		}
+		authenticator.RecordMajorityList()
 		for scope, expected := range map[Scope]error{ScopeAppend: problem.NoQuorum, ScopeRead: problem.NoQuorum, ScopeAny: nil, ScopeAdmin: nil} {
 			if err := grant.Authorize(scope); !errors.Is(err, expected) {
 				t.Errorf("scope %s: %v, expected %v", scope, err, expected)
@@ -154,6 +158,7 @@ func TestWriteNeedsTheListingThatAuthorizeCouldNotCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authenticator := newUnconfirmedAuthenticator()
 		authenticator.AddRevocations(nil)
+		authenticator.RecordMajorityList()
 		grant := requireGrant(t, authenticator, Claims{ID: TokenID{1}, Name: "ops", Scopes: []Scope{ScopeAdmin}})
 		if err := grant.Authorize(ScopeAdmin); err != nil {
 			t.Fatal(err)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 )
@@ -32,11 +33,12 @@ type Authenticator struct {
 // NewAuthenticator returns an Authenticator that trusts keys and knows no revocation yet.
 func NewAuthenticator(keys []ed25519.PublicKey) *Authenticator {
 	a := &Authenticator{revocations: revocationState{
-		ids: map[TokenID]struct{}{}, received: newLatch(), confirmed: newLatch(),
+		ids: map[TokenID]struct{}{}, merged: newLatch(), mergeEnded: newLatch(), received: newLatch(), confirmed: newLatch(),
 		outdated: notify.NewSignal(), startupEnded: newLatch(),
 		listedIDs: map[TokenID]struct{}{}, lease: leaseState{demand: notify.NewSignal()},
 	}}
 	a.refusals.counts, a.refusals.tokens = map[RefusalReason]uint64{}, map[TokenID]Refusal{}
+	time.AfterFunc(mergeTimeout, a.revocations.mergeEnded.set)
 	time.AfterFunc(StartupTimeout, a.EndStartup)
 	a.SetKeys(keys)
 	return a
@@ -133,6 +135,7 @@ func (a *Authenticator) addGrant(digest [sha256.Size]byte, claims Claims) (*Gran
 		return cached.(*Grant), nil
 	}
 	grant := &Grant{claims: claims, authenticator: a, firstUseTime: time.Now()}
+	grant.quota = event.TokenQuota{Quota: claims.Quota, CheckToken: grant.checkAfterQuotaWait}
 	grant.recordUse(grant.firstUseTime)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	grant.ctx, grant.cancel = ctx, func(cause error) {

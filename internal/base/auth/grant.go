@@ -15,6 +15,7 @@ import (
 // credentials, and permits everything. It is safe for concurrent use.
 type Grant struct {
 	claims Claims
+	quota  event.TokenQuota
 	// authenticator is nil in MemberGrant, which has no token.
 	authenticator *Authenticator
 	// isListed is true once the token is known to be in the cluster's list, or to need no entry.

@@ -114,6 +114,7 @@ func (a *Authenticator) RenewLease(lease Lease) {
 	}
 	s.mutex.Unlock()
 	a.revocations.received.set()
+	a.revocations.merged.set()
 	a.revocations.confirmed.set()
 	s.renewed.Notify()
 }

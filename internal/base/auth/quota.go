@@ -40,9 +40,19 @@ func (c *Claims) takeLimit(prefix string) uint64 {
 }
 
 // GetQuota returns nil for a token without one.
-func (g *Grant) GetQuota() *event.Quota {
+func (g *Grant) GetQuota() *event.TokenQuota {
 	if g == nil || !g.claims.HasQuota() {
 		return nil
 	}
-	return &g.claims.Quota
+	return &g.quota
+}
+
+// checkAfterQuotaWait is RequireLease that never blocks, for a token that Authorize has admitted before.
+func (g *Grant) checkAfterQuotaWait() error {
+	// A revocation is applied before the lease that confirms it, so the lease is read first.
+	hasLease := !g.MayBlock()
+	if err := g.checkValidity(); err != nil || hasLease {
+		return err
+	}
+	return errRenewalTimeout
 }

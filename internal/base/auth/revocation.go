@@ -15,9 +15,12 @@ import (
 // StartupTimeout is how long a new process holds requests while it fetches the revoked token IDs.
 const StartupTimeout = 3 * time.Second
 
+// mergeTimeout replaces it for the wait for a majority's lists. A client takes a member that holds its ping for 2 s for dead.
+const mergeTimeout = time.Second
+
 var (
 	errUnconfirmed = problem.Errorf(problem.NoQuorum, "this member has not reached a quorum since it started, so it cannot check the token for revocation; retry later or through another member")
-	errNoList      = problem.Errorf(problem.NoQuorum, "this member has reached no voter with data since it started, so it cannot check the token for revocation; use another member, or run `quorlog status` with the admin directory for the cause")
+	errNoList      = problem.Errorf(problem.NoQuorum, "this member has reached no majority of voters with data since it started, so it cannot check the token for revocation; use another member, or run `quorlog status` and `recover` with the admin directory, which has the signing key")
 )
 
 // latch is a condition that becomes true once.
@@ -57,17 +60,18 @@ func (l latch) waitUntil(timeout latch) bool {
 // several voters merge in any order, and no message can undo a revocation.
 //
 // A gateway stores nothing, and would accept a revoked token after each restart. Events are
-// therefore served only once a quorum has confirmed a list. Other requests must work without a
-// quorum, and use the list of any voter.
+// therefore served only once a quorum has confirmed a list. Other requests must work without an
+// elected leader, and use the merged lists of a majority of the voters. One voter may have missed a revocation.
 type revocationState struct {
 	// ids and listedIDs are guarded by Authenticator.mutex.
 	ids, listedIDs map[TokenID]struct{}
 	// hasListing is true once a confirmed list has filled listedIDs.
-	hasListing          atomic.Bool
-	received, confirmed latch
-	startupEnded        latch
-	outdated            notify.Signal
-	lease               leaseState
+	hasListing atomic.Bool
+	// received is set by any list, merged once the lists of a majority have been added, and confirmed by a lease.
+	received, merged, confirmed latch
+	mergeEnded, startupEnded    latch
+	outdated                    notify.Signal
+	lease                       leaseState
 }
 
 // waitForList returns an error unless the list is current enough for a request that needs required.
@@ -89,7 +93,7 @@ func (r *revocationState) waitForList(required Scope) error {
 // waitForFirstList returns neither isConfirmed nor an error if an unconfirmed list suffices.
 func (r *revocationState) waitForFirstList(required Scope) (isConfirmed bool, err error) {
 	switch {
-	case !r.received.waitUntil(r.startupEnded):
+	case !r.received.waitUntil(r.startupEnded), required == ScopeAny && !r.merged.waitUntil(r.mergeEnded):
 		return false, errNoList
 	case required == ScopeAny:
 		return false, nil
@@ -97,12 +101,17 @@ func (r *revocationState) waitForFirstList(required Scope) (isConfirmed bool, er
 		return true, nil
 	case required == ScopeAppend || required == ScopeRead:
 		return false, errUnconfirmed
+	case !r.merged.isSet():
+		return false, errNoList
 	}
 	return false, nil
 }
 
 // EndStartup releases the held requests early, so that they do not delay a shutdown.
-func (a *Authenticator) EndStartup() { a.revocations.startupEnded.set() }
+func (a *Authenticator) EndStartup() {
+	a.revocations.mergeEnded.set()
+	a.revocations.startupEnded.set()
+}
 
 // AddRevocations ends the grants of ids.
 func (a *Authenticator) AddRevocations(ids []TokenID) {
@@ -117,6 +126,9 @@ func (a *Authenticator) AddRevocations(ids []TokenID) {
 	}
 	a.revocations.received.set()
 }
+
+// RecordMajorityList states that AddRevocations has got the lists of a majority of the voters.
+func (a *Authenticator) RecordMajorityList() { a.revocations.merged.set() }
 
 // ListRevocations returns the revoked IDs in any order.
 func (a *Authenticator) ListRevocations() []TokenID {

@@ -43,7 +43,7 @@ type Append struct {
 	// Encode omits it, so no client can. It may alias the same memory as Payload.
 	Writer string
 	// Quota is that of the client's token, or nil. It is neither stored nor encoded.
-	Quota *Quota
+	Quota *TokenQuota
 	// Conditions decide whether the append is stored. Encode omits them. They may alias the same memory as Payload.
 	Conditions EncodedConditions
 	// AttemptNumber counts the client's attempts from 1, or is 0 if the client does not count them.

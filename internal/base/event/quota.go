@@ -13,3 +13,10 @@ type Quota struct {
 
 // HasQuota reports whether q limits anything.
 func (q Quota) HasQuota() bool { return q != Quota{} }
+
+// TokenQuota is the Quota of an authenticated token.
+type TokenQuota struct {
+	Quota
+	// CheckToken follows a wait for the quota. It fails if the token may have ended meanwhile, and never blocks.
+	CheckToken func() error
+}

@@ -49,6 +49,7 @@ func (h *Host) maintainCredentials(ctx context.Context, role Role) {
 	}
 	tokens := &tokenstore.Subscriber{
 		Dialer: h.Dialer, ListVoters: func() []service.Endpoint { return h.listDialedEndpoints(service.RoleVoter) },
+		CountVoters: func() int { return len(h.Uplink.ListAssignments()) },
 		ListChanges: h.State.ListChanges, IsWithoutQuorum: h.Uplink.IsRefusing, Logger: h.Config.Logger,
 		GetEndOffset: func() event.Offset { return max(role.GetStatus().EndOffset, h.Uplink.GetEndOffset()) },
 	}

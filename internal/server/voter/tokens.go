@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/net/transport"
@@ -18,6 +19,11 @@ func startTokenStore(host *member.Host, c *consensus, image raft.DiskImage) (han
 		GetFeatureLevel: host.Identity.FeatureLevel, DataDirectory: host.Config.DataDirectory, Logger: host.Config.Logger,
 		HasIntactLog: (image.Committed.Index > 0 || len(image.Tail) > 0) && !image.State.HasLostData,
 		Dialer:       host.Dialer, ListVoters: host.Uplink.ListVoters, VoterCount: c.voterCount,
+		GetArchivedIndex: func() (event.Index, bool) {
+			entries, _ := c.state.List(archive.StateKey)
+			record, _ := archive.DecodeRecord(entries) // An invalid record proves nothing.
+			return record.GetLast().End.Index, host.Config.Archive.IsEnabled() || len(entries) > 0
+		},
 		ListUncommittedBatches: func() (event.Index, []event.Batch) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -29,6 +30,18 @@ func (a Admin) PutRecord(ctx context.Context, record Record) error {
 	}
 	_, err := a.callAnyVoter(ctx, kindPut, record.encode(), minVersion)
 	return err
+}
+
+// WaitUntilArchived returns nil once the cluster's archive, if any, has the record of the token with id.
+func (a Admin) WaitUntilArchived(ctx context.Context, id auth.TokenID) error {
+	for {
+		_, err := a.callAnyVoter(ctx, kindCheckArchived, id[:], wire.OldestVersion)
+		if errors.Is(err, problem.InvalidRequest) {
+			return nil // A voter below wire version 5 cannot tell.
+		} else if !errors.Is(err, problem.Lagging) || !notify.Sleep(ctx, retryBackoff.Max) {
+			return err
+		}
+	}
 }
 
 // ListRecords returns the records, sorted by ID.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
@@ -11,7 +12,10 @@ import (
 	"github.com/quorlog/quorlog/internal/base/notify"
 )
 
-var errNoVoter = errors.New("gossip knows no voter; check --join, and that --credentials has the current gossip key")
+var (
+	errNoVoter         = errors.New("gossip knows no voter; check --join, and that --credentials has the current gossip key")
+	errMinorityOfLists = errors.New("only a minority of the voters has sent its list")
+)
 
 // fetchLists asks a voter at the start, when a renewal has failed, and when gossip shows that
 // another member knows more revocations, which then take effect before the next renewal.
@@ -89,6 +93,21 @@ func (s *Subscriber) fetchFromVoter(ctx context.Context, address string, replyTi
 			s.applyUpdate(startTime, update)
 			return nil
 		}
-		s.Dialer.Identity.Authenticator.AddRevocations(update.revokedIDs)
+		if !s.applyUnconfirmedList(conn.Peer().Name, update.revokedIDs) {
+			return errMinorityOfLists // Requests need the next voter's list sooner than this one's confirmation.
+		}
 	}
+}
+
+func (s *Subscriber) applyUnconfirmedList(voterName string, revokedIDs []auth.TokenID) (hasMajority bool) {
+	s.Dialer.Identity.Authenticator.AddRevocations(revokedIDs)
+	if !slices.Contains(s.mergedVoterNames, voterName) {
+		s.mergedVoterNames = append(s.mergedVoterNames, voterName)
+	}
+	authenticator := s.Dialer.Identity.Authenticator
+	hasMajority = authenticator.HasConfirmedRevocations() || 2*len(s.mergedVoterNames) > max(s.CountVoters(), len(s.ListVoters()))
+	if hasMajority {
+		authenticator.RecordMajorityList()
+	}
+	return hasMajority
 }

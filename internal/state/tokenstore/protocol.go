@@ -24,6 +24,7 @@ import (
 //	kindPut record        kindRecords, empty
 //	kindList [1 u8]       kindRecords record..., with creation indexes only if the request has that byte, which v0.3.0 ignores
 //	kindFindStored ID     kindRecords record..., committed or not. Between voters.
+//	kindCheckArchived ID  kindRecords, empty, if the cluster has no archive or that has the token's record. From wire version 5.
 //
 // Any request may be answered with kindProblem.
 const (
@@ -36,6 +37,7 @@ const (
 	kindProblem
 	kindConfirmedList
 	kindFindStored
+	kindCheckArchived
 )
 
 // Record is what the cluster stores about a token:

@@ -95,10 +95,15 @@ func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
 		return err
 	}
 	entries, logPosition := s.Replica.List(keyPrefix)
-	// The oldest goes first, so that an obsolete token does not become the newest of its name when a later revocation is deleted.
+	// The oldest goes first, because the revocation of a name's newest token must outlast its older ones.
 	entries = slices.SortedFunc(slices.Values(entries), func(a, b service.StateEntry) int { return cmp.Compare(a.Version, b.Version) })
+	newestUnrevoked := findNewestUnrevokedIndexes(entries)
 	for _, entry := range entries {
-		record, err := decodeRecord(entry.Value)
+		record, err := decodeEntry(entry)
+		// Without this revocation, `token renew NAME` would take an older token, and so restore the name's access.
+		if index, exists := newestUnrevoked[record.Name]; exists && record.IsRevoked && index <= record.CreationIndex {
+			continue
+		}
 		if err == nil && (record.hasExceededRetention(time.Now(), logPosition.Timestamp.Time()) || record.KeyID != "" && !s.Authenticator.HasKey(record.KeyID)) {
 			// The condition keeps a concurrent revocation. After a conflict the caller tries again.
 			_, err := s.State.WriteState(ctx, service.StateWrite{Key: entry.Key, Condition: event.StateCondition{Key: entry.Key, Version: entry.Version}})
@@ -109,6 +114,17 @@ func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
 		}
 	}
 	return problem.Errorf(problem.TooLarge, "the list of tokens is full with %d entries; rotate the token key, which frees those of the old key", len(entries))
+}
+
+// findNewestUnrevokedIndexes returns the highest creation index of an unrevoked record, for each name that has one.
+func findNewestUnrevokedIndexes(entries []service.StateEntry) map[string]event.Index {
+	indexes := map[string]event.Index{}
+	for _, entry := range entries {
+		if record, err := decodeEntry(entry); err == nil && !record.IsRevoked {
+			indexes[record.Name] = max(indexes[record.Name], record.CreationIndex)
+		}
+	}
+	return indexes
 }
 
 func (s *Server) listEncodedRecords(ctx context.Context, hasCreationIndexes bool) (encoded []byte, err error) {
@@ -124,4 +140,16 @@ func (s *Server) listEncodedRecords(ctx context.Context, hasCreationIndexes bool
 		encoded = append(encoded, record.encode()...)
 	}
 	return encoded, err
+}
+
+// checkArchived returns problem.Lagging while a restore from the archive would lack the token's current record.
+func (s *Server) checkArchived(ctx context.Context, id auth.TokenID) error {
+	if err := s.waitForCurrentReplica(ctx); err != nil {
+		return err
+	}
+	entry, _ := s.Replica.Get(keyPrefix + id.String())
+	if archivedIndex, hasArchive := s.GetArchivedIndex(); hasArchive && archivedIndex < entry.Version {
+		return problem.Errorf(problem.Lagging, "the archive ends at batch %d, and the record is in batch %d", archivedIndex, entry.Version)
+	}
+	return nil
 }

@@ -30,6 +30,8 @@ type Server struct {
 	VoterCount int
 	// ListUncommittedBatches is raft.Replica.ListUncommittedBatches.
 	ListUncommittedBatches func() (event.Index, []event.Batch)
+	// GetArchivedIndex returns the last batch that is recorded as archived.
+	GetArchivedIndex func() (_ event.Index, hasArchive bool)
 	// HasIntactLog is false if the voter started with an empty log, or one that lost data. A list
 	// from that log would accept revoked tokens, so the voter neither uses nor sends one.
 	HasIntactLog bool
@@ -75,6 +77,8 @@ func (s *Server) serveRequest(ctx context.Context, conn *transport.Conn, request
 	case err != nil:
 	case request.Kind == kindPut:
 		err = s.putRecord(ctx, request.Payload)
+	case request.Kind == kindCheckArchived && len(request.Payload) == len(auth.TokenID{}):
+		err = s.checkArchived(ctx, auth.TokenID(request.Payload))
 	case request.Kind == kindList:
 		if reply, err = s.listEncodedRecords(ctx, len(request.Payload) > 0); err == nil {
 			err = conn.Grant().RequireLease()

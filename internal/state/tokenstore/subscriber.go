@@ -19,8 +19,10 @@ import (
 // any voter, and then asks the leader for the changes over the open uplink. All exported fields are required.
 type Subscriber struct {
 	// Dialer's Identity has the Authenticator.
-	Dialer      transport.Dialer
-	ListVoters  func() []service.Endpoint
+	Dialer     transport.Dialer
+	ListVoters func() []service.Endpoint
+	// CountVoters includes the voters that ListVoters omits. It is 0 while their number is unknown.
+	CountVoters func() int
 	ListChanges func(context.Context, logstate.ChangeQuery) ([]service.StateEntry, event.Index, error)
 	// IsWithoutQuorum reports whether the uplink refuses every request.
 	IsWithoutQuorum func() bool
@@ -29,6 +31,8 @@ type Subscriber struct {
 	Logger       *slog.Logger
 
 	fetchRequest notify.Signal
+	// mergedVoterNames has the voters that have sent an unconfirmed list. It belongs to fetchLists.
+	mergedVoterNames []string
 	// endOffsetTimer fires only if a renewal is late.
 	endOffsetTimer *time.Timer
 

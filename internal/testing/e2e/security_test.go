@@ -107,7 +107,7 @@ func TestRevocationEndsStreamsAndSurvivesRestartsWithoutAQuorum(t *testing.T) {
 		_, err := cluster.connectWithToken("gateway-1", tokenPath).GetStatus(t.Context(), "")
 		if err == nil {
 			t.Fatal("a gateway that has reached no voter showed its status to the revoked token")
-		} else if strings.Contains(err.Error(), "has reached no voter") {
+		} else if strings.Contains(err.Error(), "has reached no majority of voters") {
 			return nil
 		}
 		return err
@@ -159,7 +159,7 @@ func TestWipedVoterWithoutPeersShowsItsStatusOnlyToTheKeyHolder(t *testing.T) {
 			_, err := cluster.connectWithToken(name, tokenPath).GetStatus(t.Context(), "")
 			if err == nil {
 				t.Fatalf("%s showed its status to the revoked token", name)
-			} else if strings.Contains(err.Error(), "has reached no voter") {
+			} else if strings.Contains(err.Error(), "has reached no majority of voters") {
 				return nil
 			}
 			return err
@@ -180,7 +180,7 @@ func TestWipedVoterWithoutPeersShowsItsStatusOnlyToTheKeyHolder(t *testing.T) {
 	}
 	cluster.startCommand("status").waitForExit(3, "No quorum")
 	cluster.startCommand("recover").waitForExit(0, "start or reconnect voter-2, voter-3")
-	cluster.startCommand("status", "--token-file", tokenPath).waitForExit(1, "has reached no voter")
+	cluster.startCommand("status", "--token-file", tokenPath).waitForExit(1, "has reached no majority of voters")
 }
 
 func TestGatewayCredentialsWriteNoTokenOrArchiveState(t *testing.T) {

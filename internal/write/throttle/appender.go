@@ -88,7 +88,7 @@ func (a *Appender) AcquireQuota(use service.QuotaUse, deadline time.Time, callba
 func (a *Appender) admitAppend(value *chain.Request) bool {
 	request := &value.Append
 	return a.admitRequest(&quota.Request{
-		Account: quota.Account{Name: request.Writer, Quota: *request.Quota}, SenderID: value.Position.ChainID, Position: value.Position,
+		Account: quota.Account{Name: request.Writer, Quota: request.Quota.Quota}, SenderID: value.Position.ChainID, Position: value.Position,
 		EventCount: request.EventCount, ByteCount: len(request.Payload), HeldBytes: block.GetCost(request), Deadline: clock.FromTime(value.Deadline),
 	}, value)
 }
@@ -158,7 +158,11 @@ func (a *Appender) Run(ctx context.Context) {
 func (a *Appender) deliverResults(results []quota.Result[chain.Request]) {
 	var admitted []chain.Request
 	for i := range results {
-		switch result := &results[i]; {
+		result := &results[i]
+		if limit := result.Value.Append.Quota; result.Err == nil && limit != nil {
+			result.Err = limit.CheckToken()
+		}
+		switch {
 		case result.Err != nil:
 			a.refuseRequest(&result.Value, result.Err)
 		case result.Value.Append.Quota == nil:

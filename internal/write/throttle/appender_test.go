@@ -88,7 +88,7 @@ func (c *testCluster) AppendInChain(request event.Append, position chain.Positio
 }
 
 func buildAppend(quota event.Quota, eventCount, byteCount int) event.Append {
-	return event.Append{Writer: "depot", Quota: &quota, EventCount: eventCount, Payload: make([]byte, byteCount)}
+	return event.Append{Writer: "depot", Quota: &event.TokenQuota{Quota: quota, CheckToken: func() error { return nil }}, EventCount: eventCount, Payload: make([]byte, byteCount)}
 }
 
 func (c *testCluster) startAppend(gatewayIndex int, request event.Append, position chain.Position) <-chan error {
@@ -347,6 +347,17 @@ func TestAppendWithoutAPermitIsRefusedUnsent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// security-3081
+func TestAppendIsRefusedIfItsTokenEndsDuringTheWait(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		request := buildAppend(event.Quota{MaxRate: 1}, 1, 10)
+		request.Quota.CheckToken = func() error { return problem.Unauthenticated }
+		if err := <-c.startAppend(0, request, chain.Position{ChainID: 1}); !errors.Is(err, problem.Unauthenticated) || c.eventCount.Load() > 0 {
+			c.t.Errorf("the append got %v, and %d events were sent; expected unauthenticated and none", err, c.eventCount.Load())
+		}
+	})
 }
 
 func TestBacklogOfOneNameLeavesMemoryForOthers(t *testing.T) {
