@@ -129,8 +129,10 @@ func (c *catalog) addSimulatorJobs() {
 
 func (c *catalog) addCases() {
 	for _, line := range c.listLines("internal/testing/cases/run --list") {
-		name, footprint, _ := strings.Cut(line, " ")
+		name, description, _ := strings.Cut(line, " ")
+		footprint, state, _ := strings.Cut(description, " ")
 		c.addRealTimeJob("case/"+name, footprint, "QUORLOG=bin/quorlog CASE_BUILD_DIRECTORY=bin/cases internal/testing/cases/run "+name)
+		c.jobs[len(c.jobs)-1].ShowsOpenBug = state != "fixed"
 	}
 }
 

@@ -29,6 +29,8 @@ type Job struct {
 	MemoryGiB float64
 	// MinCPUs is the least that a ClassRealTime job reserves, whatever its Cost.
 	MinCPUs float64
+	// ShowsOpenBug means that the job also passes while its bug shows, so its own result is printed too.
+	ShowsOpenBug bool
 	// Cost is the recorded one, or a default.
 	Cost Cost
 }

@@ -79,7 +79,7 @@ func (r *Runner) RunChecks(ctx context.Context, jobs []Job) (Costs, error) {
 	var logError error
 	var failures []Result
 	runJobs(ctx, jobs, r.cpus, r.memoryGiB, func(result Result) {
-		logError = errors.Join(logError, r.printResult(result))
+		logError = errors.Join(logError, r.printResult(result, slices.ContainsFunc(jobs, func(job Job) bool { return job.Name == result.Name && job.ShowsOpenBug })))
 		if result.Err != nil {
 			failures = append(failures, result)
 		} else {
@@ -94,11 +94,15 @@ func (r *Runner) RunChecks(ctx context.Context, jobs []Job) (Costs, error) {
 	return costs, errors.Join(logError, context.Cause(ctx))
 }
 
-func (r *Runner) printResult(result Result) error {
+func (r *Runner) printResult(result Result, showsOpenBug bool) error {
 	verdict, details := "PASS", ""
 	logPath := filepath.Join(r.logDirectory, strings.ReplaceAll(result.Name, "/", ".")+".log")
 	if result.Err != nil {
 		verdict, details = "FAIL", fmt.Sprintf("     %v; see %s\n", result.Err, logPath)
+	} else if showsOpenBug {
+		firstLine, _, _ := strings.Cut(string(result.Output), "\n")
+		_, summary, _ := strings.Cut(firstLine, " s  ")
+		verdict, details = "OPEN", fmt.Sprintf("     %.200s\n", summary)
 	}
 	fmt.Fprintf(r.output, "%s %-90s %4.0f s, %4.0f CPU s, at %4.0f s\n%s",
 		verdict, result.Name, result.Cost.WallTime.Seconds(), result.Cost.CPUTime.Seconds(), time.Since(r.startTime).Seconds(), details)
