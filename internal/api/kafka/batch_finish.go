@@ -151,7 +151,7 @@ func (s *server) refuseReusedSequence(ctx context.Context, pending *pendingBatch
 func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refusal error) error {
 	switch first := pending.appends[0]; {
 	case errors.Is(refusal, problem.RequestIDConflict):
-		// kafkajs stamps records each time that it encodes a request.
+		// kafkajs and sarama stamp records anew for a retry.
 		retried := &resend{request: first}
 		if err := s.compareResends(ctx, []*resend{retried}); errors.Is(err, problem.NotFound) {
 			// The leader has found an overlap with a batch that ends at another sequence.
@@ -159,7 +159,7 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 		} else if err != nil {
 			return err
 		}
-		if retried.isEqual {
+		if retried.isEqual && !pending.quirks.has(quirkRestartsSequences) {
 			pending.receipts[0] = retried.stored
 			return nil
 		}

@@ -20,7 +20,7 @@ type quotaCharge struct {
 	refusal error
 }
 
-// waitForQuota acquires what the headers of the decoded batches state. Its error closes the connection.
+// waitForQuota acquires the records of the decoded batches, and their bytes before compression. Its error closes the connection.
 // The memory is not pinned meanwhile, so a throttled connection cannot keep it from other clients.
 func (c *connection) waitForQuota(ctx context.Context, produce *pendingProduce) (charge quotaCharge, err error) {
 	received, body := produce.received, produce.body
@@ -32,7 +32,11 @@ func (c *connection) waitForQuota(ctx context.Context, produce *pendingProduce) 
 	for _, produced := range body.batches {
 		if batch, err := kafkarecord.ParseHeader(produced.encoded); err == nil {
 			charge.EventCount += min(max(int(batch.Header.NumRecords), 0), len(produced.encoded))
-			charge.ByteCount += len(produced.encoded) - kafkarecord.HeaderBytes
+			if limit.MaxBytesRate == 0 {
+				charge.ByteCount += len(produced.encoded) - kafkarecord.HeaderBytes
+			} else {
+				charge.ByteCount += batch.MeasureRecords(c.Backend.Resources.KafkaDecoders)
+			}
 		}
 	}
 	timeout := min(max(body.timeout, service.DefaultTimeout), overloadTimeout)
@@ -61,7 +65,7 @@ func (c *connection) waitForQuota(ctx context.Context, produce *pendingProduce) 
 	return charge, c.recordArrival(received)
 }
 
-// deductBatch leaves in the charge what has not been used, which is negative after compressed batches.
+// deductBatch leaves in the charge what has not been used, which is negative if the events take more than their records.
 func (q *quotaCharge) deductBatch(pending *pendingBatch) {
 	for i := 0; q.TokenName != "" && i < len(pending.appends); i++ {
 		q.EventCount, q.ByteCount = q.EventCount-pending.appends[i].EventCount, q.ByteCount-len(pending.appends[i].Payload)

@@ -196,3 +196,13 @@ func TestLookupsOfManyProducersWaitForEachOther(t *testing.T) {
 		conn.expectProduceError(nil)
 	}
 }
+
+// loss-3223.
+func TestEqualValuesWithOtherTimestampsAreNoRetryOfFranz(t *testing.T) {
+	conn := dialNewServer(t, newConfig(servicetest.NewLog()))
+	conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: franzSoftwareName})
+	conn.sendBatch(testBatch{}, "open").expectOffset(0)
+	conn.sendBatch(testBatch{}, "open").expectOffset(0)
+	conn.sendBatch(testBatch{unixMilli: 1}, "open").expectProduceError(kerr.OutOfOrderSequenceNumber)
+	conn.sendBatch(testBatch{epoch: 1, unixMilli: 1}, "open").expectOffset(1)
+}

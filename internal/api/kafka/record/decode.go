@@ -76,9 +76,30 @@ func ParseHeader(encoded []byte) (Batch, error) {
 // ConvertToAppends returns an append for each record with a RequestIDHeader, and one without a RequestID for
 // each run of other records. The caller names those, and validates all. Equal records give equal payloads, whatever
 // their codec and base timestamp. The result does not alias the batch. Errors are *problem.Error, or wrap a *kerr.Error.
-func (b *Batch) ConvertToAppends(topic string, partition int32, decoders budget.DecoderSlots) ([]event.Append, error) {
+func (b *Batch) ConvertToAppends(topic string, partition int32, decoders budget.DecoderSlots) (appends []event.Append, err error) {
+	err = b.readRecords(decoders, func(records []byte) error {
+		appends, err = b.convertRecords(records, &event.Event{Topic: topic, ProducerPartition: event.NewProducerPartition(partition)})
+		return err
+	})
+	return appends, err
+}
+
+// MeasureRecords returns the bytes of the records before compression. For an invalid batch it returns those after the header.
+func (b *Batch) MeasureRecords(decoders budget.DecoderSlots) int {
+	byteCount := len(b.encoded) - HeaderBytes
+	if b.Header.Attributes&codecMask != codecNone {
+		_ = b.readRecords(decoders, func(records []byte) error { // ConvertToAppends reports the error.
+			byteCount = len(records)
+			return nil
+		})
+	}
+	return byteCount
+}
+
+// readRecords passes the decompressed records to read, which must not retain them.
+func (b *Batch) readRecords(decoders budget.DecoderSlots, read func(records []byte) error) error {
 	if err := b.validate(); err != nil {
-		return nil, err
+		return err
 	}
 	decoders.Acquire()
 	defer decoders.Release()
@@ -88,10 +109,10 @@ func (b *Batch) ConvertToAppends(topic string, partition int32, decoders budget.
 		defer decompressors.Put(current)
 		var err error
 		if records, err = current.decompress(codec, records); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return b.convertRecords(records, &event.Event{Topic: topic, ProducerPartition: event.NewProducerPartition(partition)})
+	return read(records)
 }
 
 func (b *Batch) validate() error {
