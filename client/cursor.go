@@ -36,6 +36,8 @@ type CursorStatus struct {
 	HasConsumers bool `json:"has_consumers,omitempty"`
 	// MovesWithAppends means that an append's [CursorMove] has set NextOffset, so the worker may be running although it saves nothing.
 	MovesWithAppends bool `json:"moves_with_appends,omitempty"`
+	// IsPassedByTrim means that a trim has removed events that the cursor had not read, and that it has not been saved since. It needs feature level 5.
+	IsPassedByTrim bool `json:"passed_by_trim,omitempty"`
 }
 
 // GetCursor sees every write acknowledged before the call. If the cursor does not exist, it

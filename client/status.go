@@ -75,6 +75,8 @@ type Status struct {
 	Settings []Setting `json:"settings,omitempty"`
 	// Warnings each name a condition that needs an operator, and its remedy.
 	Warnings []string `json:"warnings,omitempty"`
+	// IsDamaged is true on a voter that knows of damage in its log or its replicated state. Members up to v0.4.0 omit it.
+	IsDamaged bool `json:"damaged,omitempty"`
 	// AwaitsCreation is true on a voter that knows of no cluster, and has not been ordered to form one.
 	AwaitsCreation bool `json:"awaits_creation,omitempty"`
 	// Fork is set on a voter that `quorlog cluster fork` can fork, or has forked.

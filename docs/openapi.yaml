@@ -666,6 +666,7 @@ components:
         has_no_kafka_offset: {type: boolean, description: "The last commit was Kafka's -1, so Kafka consumers ignore next_offset."}
         lag: {type: integer, format: int64, description: The number of events from next_offset on. Only lists have it.}
         has_consumers: {type: boolean, description: The cursor's Kafka group may have consumers. Only lists have it.}
+        passed_by_trim: {type: boolean, description: A trim has removed events that the cursor had not read. Only lists have it.}
         moves_with_appends: {type: boolean, description: An append's move_cursor has set next_offset. Only lists have it.}
     CursorList:
       type: object
@@ -718,6 +719,7 @@ components:
         ready: {type: boolean}
         cluster_id: {type: string}
         allows_unpinned_reads: {type: boolean}
+        damaged: {type: boolean}
         awaits_creation: {type: boolean}
         fork: {$ref: "#/components/schemas/ForkStatus"}
         voters: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}

@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -20,8 +22,26 @@ func (r Registry) RegisterStatus(inspector service.Inspector) {
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c statusCollector) Collect(output chan<- prometheus.Metric) {
-	gaugeWriter(output).writeStatus(service.GetStatusWithCursors(c.inspector))
-	gaugeWriter(output).writeMembers(c.inspector.ListMembers())
+	status := service.GetStatusWithCursors(c.inspector)
+	gaugeWriter(output).writeStatus(status)
+	gaugeWriter(output).writeMembers(selectSlotOwners(c.inspector.ListMembers(), status.Assignments))
+}
+
+// selectSlotOwners replaces the voters among members with the owners of the slots, unless those are unknown.
+// Gossip keeps a former name for an hour, and may never have heard of a voter that is down.
+func selectSlotOwners(members []service.Member, assignments service.VoterAssignments) []service.Member {
+	if len(assignments) == 0 {
+		return members
+	}
+	var owners []service.Member
+	for _, assignment := range assignments {
+		owner := service.Member{Name: assignment.Name, Role: service.RoleVoter, State: service.Dead}
+		if index := slices.IndexFunc(members, func(member service.Member) bool { return member.Name == owner.Name && member.Role == owner.Role }); index >= 0 {
+			owner = members[index]
+		}
+		owners = append(owners, owner)
+	}
+	return append(owners, slices.DeleteFunc(slices.Clone(members), func(member service.Member) bool { return member.Role == service.RoleVoter })...)
 }
 
 type gaugeWriter chan<- prometheus.Metric

@@ -147,6 +147,16 @@ func (a Append) IterateTopicRuns(yield func(topic string, eventCount int) bool) 
 	}
 }
 
+// VisitTopicSizes passes each run of IterateTopicRuns with the encoded size of its events to visit.
+func (a Append) VisitTopicSizes(visit func(topic string, eventCount, byteCount int)) {
+	events := wire.NewDecoder(a.Payload)
+	for topic, eventCount := range a.IterateTopicRuns {
+		remainingBytes := events.Len()
+		skipEvents(events, eventCount)
+		visit(topic, eventCount, remainingBytes-events.Len())
+	}
+}
+
 // HasTopic reports whether IterateTopics yields a topic that is not empty.
 func (a Append) HasTopic() bool {
 	for topic := range a.IterateTopics {

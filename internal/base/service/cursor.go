@@ -34,6 +34,8 @@ type CursorStatus struct {
 	HasConsumers bool `json:"has_consumers,omitempty"`
 	// MovesWithAppends publishes IsMovedByAppend.
 	MovesWithAppends bool `json:"moves_with_appends,omitempty"`
+	// IsPassedByTrim publishes IsPassed.
+	IsPassedByTrim bool `json:"passed_by_trim,omitempty"`
 }
 
 // CursorWrite saves or deletes a cursor.

@@ -85,6 +85,8 @@ type Status struct {
 	Settings []Setting `json:"settings,omitempty"`
 	// Warnings each name a condition that needs an operator, and its remedy.
 	Warnings []string `json:"warnings,omitempty"`
+	// IsDamaged is true on a voter that knows of damage in its log or its replicated state. Members up to v0.4.0 omit it.
+	IsDamaged bool `json:"damaged,omitempty"`
 	// AwaitsCreation is true on a voter that knows of no cluster, and has not been ordered to form one.
 	AwaitsCreation bool `json:"awaits_creation,omitempty"`
 	// Fork is set on a voter that `quorlog cluster fork` can fork, or has forked.
@@ -171,7 +173,7 @@ type AppendCounts struct {
 // ReducedStatusWarning marks a Status that has only Name, Role, State and WaitingFor.
 const ReducedStatusWarning = "this member has reached no voter with data and cannot check the token for revocation, so only name, role, state and waiting_for are set; run `quorlog status` with the admin directory for the rest"
 
-// DamageWarningPart occurs in Status.Warnings of a voter that knows of damage in its log, in every release.
+// DamageWarningPart occurs in Status.Warnings of a voter that knows of damage in its log. Members up to v0.4.0 state and detect damage only by it.
 const DamageWarningPart = "are damaged"
 
 // WarmUpWarning is in Status.Warnings after a voter starts, and while it rebuilds its index or completes it after a catch-up.

@@ -22,10 +22,14 @@ func (h *Host) newBackend(role Role) (_ service.Backend, runQuotas func(context.
 	resources := budget.NewResources(h.Config.Memory.GetClientLimits())
 	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink), &resources.CPURefusalCount)
 	h.Identity.HasPendingAppends = func() bool { return appender.CountAppends().PendingCount > 0 }
-	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: appender.CountAppends}
 	// The wait for a quota is no part of the measured wait, or one throttled producer would raise the p99 of the cluster.
 	throttled := throttle.NewAppender(appender, h.Uplink, int(h.Config.Memory.PendingBytes/quotaMemoryDivisor))
 	h.Metrics.RegisterQuotaRefusals(throttled.CountRefusals)
+	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: func() *service.AppendCounts {
+		counts := appender.CountAppends()
+		counts.FailedCount += throttled.CountFailures()
+		return counts
+	}}
 	backend := service.Backend{Appender: throttled, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer, Resources: resources}
 	backend.QuotaAcquirer, backend.UsageReporter = throttled, adapter
 	if role.AddCursorStatus != nil {

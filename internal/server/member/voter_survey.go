@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -44,8 +45,7 @@ func hasServingMajority(statuses []service.Status, clusterID event.ClusterID) bo
 	servingCounts, hasLeader := map[event.Term]int{}, map[event.Term]bool{}
 	for _, status := range statuses {
 		isLeader := status.State == service.StateLeader
-		isDamaged := slices.ContainsFunc(status.Warnings, func(warning string) bool { return strings.Contains(warning, service.DamageWarningPart) })
-		if isDamaged || status.ClusterID != clusterID.String() || !status.HasQuorum || !isLeader && status.State != service.StateReplica {
+		if hasDamage(&status) || status.ClusterID != clusterID.String() || !status.HasQuorum || !isLeader && status.State != service.StateReplica {
 			continue
 		}
 		servingCounts[status.Term]++
@@ -54,6 +54,12 @@ func hasServingMajority(statuses []service.Status, clusterID event.ClusterID) bo
 		}
 	}
 	return false
+}
+
+// hasDamage reads the warnings only of released versions that lack Status.IsDamaged.
+func hasDamage(status *service.Status) bool {
+	return status.IsDamaged || status.MaxFeatureLevel < wire.FeatureLevel5 &&
+		slices.ContainsFunc(status.Warnings, func(warning string) bool { return strings.Contains(warning, service.DamageWarningPart) })
 }
 
 // FindRunningVoter returns the address of one of voters that answers with this member's cluster ID, or "".

@@ -19,7 +19,8 @@ func TestServingMajorityNeedsALeaderAndVerifiedVotersOfItsTerm(t *testing.T) {
 		"damaged log": func(statuses []service.Status) {
 			statuses[2].Warnings = []string{"1 ranges of stored batches are damaged, first 7-7"}
 		},
-		"no leader": func(statuses []service.Status) { statuses[1].State = service.StateReplica },
+		"stated damage": func(statuses []service.Status) { statuses[2].IsDamaged = true },
+		"no leader":     func(statuses []service.Status) { statuses[1].State = service.StateReplica },
 	} {
 		statuses := make([]service.Status, 5)
 		for i, state := range []service.State{service.StateReplica, service.StateLeader, service.StateReplica} {

@@ -151,6 +151,9 @@ func (c *consensus) applySummary(effects *node.Effects) {
 	if current.Phase != previous.Phase {
 		c.logger.Info("voter phase changed", "phase", current.Phase, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}
+	if current.Leader == c.self && (previous.Leader != c.self || previous.Term != current.Term) {
+		c.usage.Restart(clock.Now())
+	}
 	if current.IsCommitStalled != previous.IsCommitStalled && current.Leader == c.self {
 		c.logger.Warn("commit stall changed", "is_stalled", current.IsCommitStalled, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}

@@ -46,16 +46,8 @@ func (r *statusReporter) getStatus() service.Status {
 	if isWarmingUp {
 		status.Warnings = append(status.Warnings, service.WarmUpWarning)
 	}
-	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches %s, first %s; they are repaired once a member that has them is reachable", len(damage), service.DamageWarningPart, damage[0]))
-	}
-	if failures := r.storage.store.Log().ListOpenFailures(); len(failures) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%d segments %s and cannot be opened or repaired, first: %v; stop this voter and repair its file system, or replace its disk", len(failures), service.DamageWarningPart, failures[0]))
-	}
-	status.Warnings = append(status.Warnings, c.state.ListDamageWarnings()...)
-	if err := c.log.CheckDivergence(); err != nil {
-		status.Warnings = append(status.Warnings, problem.Convert(err, problem.Lagging).Detail)
-	}
+	damageWarnings := r.listDamageWarnings()
+	status.Warnings, status.IsDamaged = append(status.Warnings, damageWarnings...), len(damageWarnings) > 0
 	status.Warnings = append(status.Warnings, listIndexMemoryWarnings(c.pipeline.GetIndexReadCost(), c.memoryLimitBytes)...)
 	status.Warnings = append(status.Warnings, c.wallClocks.listWarnings(leadership.Commit.Timestamp)...)
 	if r.storage.isFull.Load() {
@@ -63,6 +55,20 @@ func (r *statusReporter) getStatus() service.Status {
 	}
 	c.forker.addStatus(&status)
 	return status
+}
+
+func (r *statusReporter) listDamageWarnings() (warnings []string) {
+	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d ranges of stored batches %s, first %s; they are repaired once a member that has them is reachable", len(damage), service.DamageWarningPart, damage[0]))
+	}
+	if failures := r.storage.store.Log().ListOpenFailures(); len(failures) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d segments %s and cannot be opened or repaired, first: %v; stop this voter and repair its file system, or replace its disk", len(failures), service.DamageWarningPart, failures[0]))
+	}
+	warnings = append(warnings, r.consensus.state.ListDamageWarnings()...)
+	if err := r.consensus.log.CheckDivergence(); err != nil {
+		warnings = append(warnings, problem.Convert(err, problem.Lagging).Detail)
+	}
+	return warnings
 }
 
 func (r *statusReporter) addCursorStatus(status *service.Status) {

@@ -185,7 +185,7 @@ func DescribeEntries(entries []service.StateEntry, logPosition event.LogPosition
 	for _, entry := range entries {
 		if decoded, err := decodeCursor(entry); err == nil {
 			lag := uint64(logPosition.EndOffset - min(decoded.NextOffset, logPosition.EndOffset))
-			statuses = append(statuses, service.CursorStatus{Cursor: decoded, Lag: lag, MovesWithAppends: decoded.IsMovedByAppend})
+			statuses = append(statuses, service.CursorStatus{Cursor: decoded, Lag: lag, MovesWithAppends: decoded.IsMovedByAppend, IsPassedByTrim: decoded.IsPassed})
 		}
 	}
 	return statuses

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 func TestDashboardFindsEventsAndShowsThemAsText(t *testing.T) {
@@ -40,6 +42,7 @@ func TestDashboardFindsEventsAndShowsThemAsText(t *testing.T) {
 	page.checkLayout("request-id")
 	page.clickElement("#lookup-events button")
 	page.waitForText("#lookup-events", string(events[2].Data))
+	page.waitForCondition(`document.activeElement.matches("#lookup-events bdi")`)
 	page.findEvents("Request ID", "absent")
 	page.waitForText("#lookup-status", `No append with the request ID "absent"`)
 
@@ -55,6 +58,7 @@ func TestDashboardFindsEventsAndShowsThemAsText(t *testing.T) {
 	page.clickElement("#lookup-continue")
 	page.waitForText("#lookup", `25 events with the key "`+key+`" in the whole log`, "Topic\nscans-4", "depot 24")
 	page.waitForElementCount("#lookup-events dl", 25)
+	page.waitForCondition(`document.activeElement.matches("#lookup-events dl:last-child")`)
 	page.enterText("#lookup-topic", "scans-1")
 	page.clickElement("#lookup-submit")
 	page.MustReload()
@@ -73,4 +77,26 @@ func TestDashboardFindsEventsAndShowsThemAsText(t *testing.T) {
 	page.waitForText("#lookup", "1 event with the key", "Köln", "The lookup is incomplete")
 	page.findEvents("Request ID", "scan-1")
 	page.waitForText("#lookup-error", "The lookup is incomplete")
+}
+
+func TestDashboardStatesWhatATrimHasRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := startDashboardCluster(t)
+	gateway := cluster.GetMember("gateway-1")
+	cluster.waitForStatus(func(s service.Status) bool { return s.FeatureLevel >= wire.FeatureLevel5 }, cluster.ListMembers().ListNames()...)
+	putCursor(t, gateway, "billing", 0)
+	_, err := connectToMember(t, gateway).Append(newWaitContext(t), "trimmed", make([]client.Event, 1200)...)
+	requireNoError(t, err)
+	putCursor(t, gateway, "analytics", int(cluster.appendKeyedEvent("kept")))
+	cluster.runTrim("--before", "1200", "--pass-cursor", "billing")
+	cluster.waitForStatus(func(s service.Status) bool { return s.StartOffset == 1200 }, gateway.Name)
+	page := openPage(t, gateway.HTTPURL)
+
+	page.findEvents("Request ID", "trimmed")
+	page.waitForText("#lookup-status", "or a trim has removed it with the events before offset 1200")
+	page.findEvents("Key", "parcel")
+	page.waitForText("#lookup-status", "1 event with the key", "from offset 1,200; a trim has removed all earlier events")
+	page.waitForText("#cursors", "billing\t0\tpassed by a trim", "analytics\t1,200\t1")
+	page.enterText("#cursors-filter", "1200")
+	page.waitForText("#cursors-note", "matches 1 of 2")
 }

@@ -78,6 +78,28 @@ func TestDashboardShowsAFailoverAndWorksWithoutAQuorum(t *testing.T) {
 	page.waitForElementCount("#remedy[hidden]", 1)
 }
 
+func TestDashboardIsNotGreenWithoutFollowersOrAMajority(t *testing.T) {
+	t.Parallel()
+	cluster := startDashboardCluster(t)
+	page := openPage(t, cluster.GetMember("gateway-1").HTTPURL)
+	page.waitForText("#members", "1 of 1 follower alive")
+	requireNoError(t, cluster.Kill("follower-1"))
+	page.waitForText("#summary.warning", "with a quorum; no follower is alive")
+
+	// A leader claims its lost quorum too briefly for a test, so the page gets that snapshot directly.
+	summary := page.MustEval(`async () => {
+		const { renderSummary } = await import("./assets/summary.js");
+		const leader = { name: "a", leader: "a", term: 2 };
+		renderSummary({ source: leader, leadership: leader, voters: [leader], statuses: [], members: [], learners: [], slots: [leader, { name: "b" }, { name: "c" }] });
+		return document.querySelector("#summary").textContent;
+	}`).Str()
+	requireNoError(t, checkContains(summary, "a leads term 2, but no majority answers; no answer from b, c"))
+
+	requireNoError(t, cluster.Kill("voter-1", "voter-2", "voter-3", "gateway-1"))
+	requireNoError(t, cluster.Restart("gateway-1"))
+	page.waitForText("#busiest-topics-note", "come from the leader, and this member knows none")
+}
+
 func TestDashboardAdvisesARestoreAfterThreeLostDisks(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

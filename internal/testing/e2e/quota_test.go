@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // The rates themselves are tested with a fake clock, in package throttle.
@@ -31,6 +32,7 @@ func TestQuotaHoldsOnEveryMember(t *testing.T) {
 				t.Errorf("Retry-After is %d, expected about 10,000", seconds)
 			}
 		}
+		c.waitForStatus(func(s service.Status) bool { return s.Appends != nil && s.Appends.FailedCount >= 4 }, member)
 	}
 	credentials := client.Credentials{CAFile: c.GetClientSource().CAFile, TokenFile: second}
 	failingFast := connectClient(t, client.Config{Servers: []string{c.GetMember("gateway-1").Address}, Credentials: credentials, FailFast: true})

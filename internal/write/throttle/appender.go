@@ -29,6 +29,7 @@ type Appender struct {
 	leader       logstate.Caller
 	changed      notify.Signal
 	refusalCount atomic.Uint64
+	failureCount atomic.Uint64
 
 	mutex sync.Mutex
 	// The values of gate have only a Callback if they come from AcquireQuota.
@@ -44,6 +45,9 @@ func NewAppender(next chain.Appender, leader logstate.Caller, maxHeldBytes int) 
 
 // CountRefusals returns how many appends and Kafka requests have got problem.QuotaExceeded.
 func (a *Appender) CountRefusals() uint64 { return a.refusalCount.Load() }
+
+// CountFailures is CountRefusals for all errors. The next appender sees none of those requests.
+func (a *Appender) CountFailures() uint64 { return a.failureCount.Load() }
 
 // Append implements service.Appender.
 func (a *Appender) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
@@ -118,6 +122,7 @@ func (a *Appender) admitRequest(request *quota.Request, value *chain.Request) (i
 }
 
 func (a *Appender) refuseRequest(value *chain.Request, refusal error) {
+	a.failureCount.Add(1)
 	if problem.Convert(refusal, problem.NoQuorum).Code == problem.QuotaExceeded {
 		a.refusalCount.Add(1)
 	}

@@ -20,6 +20,8 @@ import (
 const (
 	// A report covers the last periodDuration or two.
 	periodDuration = 5 * time.Second
+	// minReportDuration keeps the first appends of a term from showing as a high rate.
+	minReportDuration = 100 * time.Millisecond
 	// One byte of each 1/sampleDivisor of the period's bytes so far selects an append. That selects all of about the first
 	// sampleDivisor appends, and 17,000 of 3.5 million. The error of a share of a tenth is then about 5%.
 	sampleDivisor = 2048
@@ -36,6 +38,7 @@ type Meter struct {
 
 	mutex             sync.Mutex
 	current, previous period
+	restartedAt       clock.Instant
 }
 
 type period struct {
@@ -50,7 +53,7 @@ type totalsByName map[string]*totals
 func (t totalsByName) addTotals(name string, added totals) {
 	found := t[name]
 	if found == nil {
-		if name == "" || len(t) == maxNameCount || !utf8.ValidString(name) {
+		if len(t) == maxNameCount || !utf8.ValidString(name) {
 			return
 		}
 		found = new(totals)
@@ -83,11 +86,20 @@ func (m *Meter) recordSample(now clock.Instant, request *event.Append, weight fl
 	defer m.mutex.Unlock()
 	m.rotateLocked(now)
 	sample := totals{weight * float64(request.EventCount), weight * float64(len(request.Payload))}
-	m.current.tokens.addTotals(request.Writer, sample)
-	for topic, eventCount := range request.IterateTopicRuns {
-		share := float64(eventCount) / float64(request.EventCount)
-		m.current.topics.addTotals(topic, totals{share * sample.eventCount, share * sample.byteCount})
+	if request.Writer != "" {
+		m.current.tokens.addTotals(request.Writer, sample)
 	}
+	request.VisitTopicSizes(func(topic string, eventCount, byteCount int) {
+		m.current.topics.addTotals(topic, totals{weight * float64(eventCount), weight * float64(byteCount+len(topic))})
+	})
+}
+
+// Restart must follow an election. Earlier appends went to another leader, so no rate is averaged over that time.
+func (m *Meter) Restart(now clock.Instant) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.restartedAt, m.current = now, period{}
+	m.rotateLocked(now)
 }
 
 func (m *Meter) rotateLocked(now clock.Instant) {
@@ -102,11 +114,11 @@ func (m *Meter) rotateLocked(now clock.Instant) {
 	m.periodBytes.Store(0)
 }
 
-// ReportUsage returns the busiest names.
+// ReportUsage returns the busiest names. Events without a topic have the empty one.
 func (m *Meter) ReportUsage(now clock.Instant) service.Usage {
 	m.mutex.Lock()
 	m.rotateLocked(now)
-	seconds := max(now.Sub(m.previous.startedAt), periodDuration).Seconds()
+	seconds := max(now.Sub(max(m.previous.startedAt, m.restartedAt)), minReportDuration).Seconds()
 	tokens, topics := listRates(seconds, m.previous.tokens, m.current.tokens), listRates(seconds, m.previous.topics, m.current.topics)
 	m.mutex.Unlock()
 	return service.Usage{Tokens: selectBusiest(tokens), Topics: selectBusiest(topics)}

@@ -50,6 +50,35 @@ func TestBusiestNamesAreEstimatedBoundedAndForgotten(t *testing.T) {
 	}
 }
 
+func TestTopicsGetTheirOwnBytesAndRatesCoverOnlyTheTerm(t *testing.T) {
+	expectedSizes := map[string]float64{"photos": 100_000, "": 10_000, "scans": 1000}
+	var events []event.Event
+	for topic, size := range expectedSizes {
+		events = append(events, event.Event{Topic: topic, Data: make([]byte, int(size))})
+	}
+	request, err := event.NewAppend("id", "", events...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var meter Meter
+	electedAt := clock.Instant(time.Hour)
+	meter.ReportUsage(electedAt.Add(-time.Second))
+	meter.Restart(electedAt)
+	for seconds := range 12 {
+		now := electedAt.Add(time.Duration(seconds) * time.Second)
+		meter.ObserveRequests(now, []sequencer.Request{{Append: request}})
+		usage := meter.ReportUsage(now.Add(time.Second))
+		if len(usage.Topics) != len(expectedSizes) || len(usage.Tokens) > 0 {
+			t.Fatalf("the usage is %+v, expected the topics %v and no token", usage, expectedSizes)
+		}
+		for _, rate := range usage.Topics {
+			if expected := expectedSizes[rate.Name]; rate.EventsPerSecond != 1 || math.Abs(rate.BytesPerSecond/expected-1) > 0.05 {
+				t.Errorf("after %d s the rate is %+v, expected 1 event and %.0f bytes a second", seconds+1, rate, expected)
+			}
+		}
+	}
+}
+
 // BenchmarkObserveRequests has 700,000 appends a second.
 func BenchmarkObserveRequests(b *testing.B) {
 	var meter Meter

@@ -11,6 +11,12 @@ export function createElement(tag, { dataset, ...properties }, ...children) {
   return element;
 }
 
+// moveFocus gives the keyboard focus to an element that replaces a control.
+export function moveFocus(element) {
+  element.tabIndex = -1;
+  element.focus({ preventScroll: true });
+}
+
 export function createState(state) {
   return createElement("span", { className: state }, state);
 }

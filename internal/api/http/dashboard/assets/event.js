@@ -1,4 +1,4 @@
-import { createElement } from "./dom.js";
+import { createElement, moveFocus } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { maxTableRowCount, previewCharacterCount } from "./tuning.js";
 
@@ -15,7 +15,11 @@ function createRemark(text) {
 function createText(text) {
   const element = createElement("bdi", { dir: "ltr" }, text.slice(0, previewCharacterCount));
   if (text.length > previewCharacterCount) {
-    element.append(createElement("button", { onclick: () => element.replaceChildren(text) }, `Show all ${formatCount(text.length, "character")}`));
+    const showAll = () => {
+      element.replaceChildren(text);
+      moveFocus(element);
+    };
+    element.append(createElement("button", { onclick: showAll }, `Show all ${formatCount(text.length, "character")}`));
   }
   return element;
 }

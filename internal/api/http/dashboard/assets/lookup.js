@@ -1,4 +1,4 @@
-import { getElement, setMessage, setText } from "./dom.js";
+import { getElement, moveFocus, setMessage, setText } from "./dom.js";
 import { createEvent } from "./event.js";
 import { searchesByKind } from "./search.js";
 import { lookupEventCount, lookupStepMilliseconds } from "./tuning.js";
@@ -41,8 +41,10 @@ export class LookupPanel {
   async #continueSearch() {
     const search = this.#search;
     const deadline = performance.now() + lookupStepMilliseconds;
-    getElement("lookup-continue").hidden = true;
-    getElement("lookup-progress").hidden = false;
+    const [button, progress] = [getElement("lookup-continue"), getElement("lookup-progress")];
+    progress.hidden = false;
+    if (document.activeElement === button) moveFocus(progress);
+    button.hidden = true;
     let isComplete = false;
     for (let eventCount = 0; !isComplete && eventCount < lookupEventCount && performance.now() < deadline; ) {
       const { value: result, error } = await search.next().catch((error) => ({ error }));
@@ -58,7 +60,11 @@ export class LookupPanel {
         isComplete = result.isComplete;
       }
     }
-    getElement("lookup-progress").hidden = true;
-    getElement("lookup-continue").hidden = isComplete;
+    button.hidden = isComplete;
+    if (document.activeElement === progress) {
+      if (isComplete) moveFocus(getElement("lookup-events").lastElementChild ?? getElement("lookup-status"));
+      else button.focus({ preventScroll: true });
+    }
+    progress.hidden = true;
   }
 }

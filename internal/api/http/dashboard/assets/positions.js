@@ -32,7 +32,7 @@ export class PositionPanels {
   #cursors = new Table("cursors", [
     { heading: "Cursor", getText: (cursor) => cursor.name },
     { heading: "Next offset", getText: (cursor) => formatNumber(cursor.next_offset) },
-    { heading: "Lag, events", getText: (cursor) => formatNumber(cursor.lag) },
+    { heading: "Lag, events", getText: (cursor) => (cursor.passed_by_trim ? "passed by a trim" : formatNumber(cursor.lag)) },
   ]);
 
   renderSnapshot({ members, replicas: askedReplicas, voters, leadership }) {
@@ -52,6 +52,6 @@ export class PositionPanels {
     const [voter] = voters
       .filter((status) => status.state !== "recovering")
       .sort((a, b) => (b.state === "leader") - (a.state === "leader") || b.end_offset - a.end_offset);
-    this.#cursors.setRows((voter?.cursors ?? []).toSorted((a, b) => b.lag - a.lag || compareNames(a, b)), describeCursorSource(voter, voters));
+    this.#cursors.setRows((voter?.cursors ?? []).toSorted((a, b) => Boolean(b.passed_by_trim) - Boolean(a.passed_by_trim) || b.lag - a.lag || compareNames(a, b)), describeCursorSource(voter, voters));
   }
 }

@@ -29,10 +29,12 @@ async function* searchRequestID(requestID, scope) {
   if (requestID === "." || requestID === "..") throw new Error(`a browser cannot send the request ID "${requestID}" in a path; use curl --path-as-is`);
   const receipt = await fetchDocument(`v1/requests/${encodeURIComponent(requestID)}`).catch((error) => {
     if (error.code !== "not_found") throw error;
+    return error;
   });
-  if (!receipt) {
+  if (receipt instanceof Error) {
+    // Only the leader's detail says whether a trim may have removed the append.
     const caveat = normalizablePattern.test(requestID) ? ` A proxy may change this ID's slashes and dots; if you use one, ${proxyRemedy}.` : "";
-    yield { events: [], description: `No append with the request ID "${requestID}" has committed. One whose outcome is unknown may still commit.${caveat}`, isComplete: true };
+    yield { events: [], description: `No append with the request ID "${requestID}" is in the log: ${receipt.message}. One whose outcome is unknown may still commit.${caveat}`, isComplete: true };
     return;
   }
   const description = `The request ID "${requestID}" has ${formatCount(receipt.count, "event")}, from offset ${receipt.offset}.`;
@@ -51,6 +53,13 @@ async function* searchRequestID(requestID, scope) {
   }
 }
 
+// describeWholeRange fetches a status after the search, because scope.source may precede a trim.
+async function describeWholeRange(scope) {
+  const startOffset = Math.max((await fetchDocument("v1/status")).start_offset ?? 0, scope.source.start_offset ?? 0);
+  const subject = scope.topic ? "topic" : "log";
+  return startOffset ? `in the ${subject} from offset ${formatNumber(startOffset)}; a trim has removed all earlier events` : `in the whole ${subject}`;
+}
+
 async function* searchKey(key, scope) {
   // Without a leader, a member still serves the events that it has, and then fails to confirm the end of the log.
   const consistency = scope.source.leader ? "leader" : "follower";
@@ -62,7 +71,7 @@ async function* searchKey(key, scope) {
     isComplete = !page.end_unconfirmed && (page.next_offset === from || page.next_offset >= page.end_offset);
     from = page.next_offset;
     eventCount += page.events.length;
-    const range = isComplete ? `in the whole ${scope.topic ? "topic" : "log"}` : `before offset ${formatNumber(from)}; the rest of the log is not searched yet`;
+    const range = isComplete ? await describeWholeRange(scope) : `before offset ${formatNumber(from)}; the rest of the log is not searched yet`;
     yield { events: page.events, description: `${formatCount(eventCount, "event")} with the key "${key}" ${range}.`, isComplete };
   }
 }

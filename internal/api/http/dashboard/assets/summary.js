@@ -50,14 +50,28 @@ function describeLearner({ name, address }, slots) {
   return `${name} at ${address} is a learner and does not vote. ${remedy}`;
 }
 
+// listUnservedRoles returns the roles other than the voters' that have members, of which none is alive.
+function listUnservedRoles(members) {
+  return ["follower", "gateway"].filter((role) => {
+    const states = members.filter((member) => member.role === role).map((member) => member.state);
+    return states.length && !states.includes("alive");
+  });
+}
+
 // describeQuorum advises starting a silent voter only if no replacement waits for its slot.
-function describeQuorum(leads, { voters, slots, learners }) {
+function describeQuorum(leads, { voters, slots, learners, members }) {
   const silentNames = slots.map((slot) => slot.name).filter((name) => !voters.some((voter) => voter.name === name));
   const stoppedNames = silentNames.filter((name) => !learners.some((learner) => learner.name === name));
   const steps = learners.map((learner) => describeLearner(learner, slots));
   if (stoppedNames.length) steps.push(`Start or replace ${formatNames(stoppedNames)}, or repair the network.`);
-  const absence = silentNames.length ? `; no answer from ${formatNames(silentNames)}` : "";
-  return { severity: steps.length ? "warning" : "healthy", text: `${leads} with a quorum${absence}`, steps };
+  const absences = silentNames.length ? [`no answer from ${formatNames(silentNames)}`] : [];
+  for (const role of listUnservedRoles(members)) {
+    absences.push(`no ${role} is alive`);
+    steps.push(`Start a ${role}, or repair the network.`);
+  }
+  // A leader notices the loss of its majority only after a timeout.
+  const quorum = silentNames.length && 2 * silentNames.length >= slots.length ? ", but no majority answers" : " with a quorum";
+  return { severity: steps.length ? "warning" : "healthy", text: [leads + quorum, ...absences].join("; "), steps };
 }
 
 function describeCluster(snapshot) {

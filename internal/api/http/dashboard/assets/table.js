@@ -2,6 +2,11 @@ import { createElement, getElement, setMessage, updateChildren } from "./dom.js"
 import { formatNumber } from "./format.js";
 import { maxTableRowCount } from "./tuning.js";
 
+// normalizeText removes the separators of thousands, so that 40129 and 40,129 match each other.
+function normalizeText(text) {
+  return text.toLowerCase().replace(/(?<=\d),(?=\d|$)/g, "");
+}
+
 // Table shows the rows that contain every word of a filter. It uses the elements ID, ID-filter and ID-note.
 // A column has a heading, getText(row), and optionally createContent(text, row). The first column identifies a row.
 export class Table {
@@ -27,10 +32,10 @@ export class Table {
   }
 
   #selectRows() {
-    const words = getElement(`${this.#id}-filter`).value.toLowerCase().match(/\S+/g);
+    const words = normalizeText(getElement(`${this.#id}-filter`).value).match(/\S+/g);
     if (!words) return this.#rows;
     return this.#rows.filter((row) => {
-      const text = this.#columns.map((column) => column.getText(row)).join(" ").toLowerCase();
+      const text = normalizeText(this.#columns.map((column) => column.getText(row)).join(" "));
       return words.every((word) => text.includes(word));
     });
   }

@@ -4,7 +4,7 @@ import { Table } from "./table.js";
 
 function createTable(id, heading) {
   return new Table(id, [
-    { heading, getText: (rate) => rate.name },
+    { heading, getText: (rate) => rate.name || "(no topic)" },
     { heading: "Events/s", getText: (rate) => formatNumber(rate.events_per_second) },
     { heading: "kB/s", getText: (rate) => formatNumber(rate.bytes_per_second / 1e3) },
   ]);
