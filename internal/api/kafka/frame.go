@@ -12,6 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 const lengthBytes = 4
@@ -141,10 +143,9 @@ func (c *connection) setReadTimeout(ctx context.Context, timeout time.Duration) 
 
 var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (c *connection) writeResponse(ctx context.Context, received *request, response kmsg.Response) error {
-	buffer := responseBuffers.Get().(*[]byte)
+func encodeResponse(buffer []byte, received *request, response kmsg.Response) []byte {
 	response.SetVersion(received.version)
-	frame := kbin.AppendInt32(kbin.AppendInt32((*buffer)[:0], 0), received.correlationID)
+	frame := kbin.AppendInt32(kbin.AppendInt32(buffer, 0), received.correlationID)
 	if received.isFlexible && received.key != kmsg.ApiVersions {
 		frame = kbin.AppendUvarint(frame, 0)
 	}
@@ -152,6 +153,26 @@ func (c *connection) writeResponse(ctx context.Context, received *request, respo
 		frame = frame[:lengthBytes]
 	}
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
+	return frame
+}
+
+func (c *connection) writeResponse(ctx context.Context, received *request, response kmsg.Response) error {
+	// A request of a few bytes can list every partition, so that response is reserved before it is encoded.
+	if byteCount := boundMetadataBytes(response); byteCount > budget.UnreservedBytes {
+		if err := c.memory.awaitCapacity(byteCount, service.DefaultTimeout); err != nil {
+			return err
+		}
+		defer c.memory.release(byteCount)
+		buffer := responseBuffers.Get().(*[]byte)
+		defer responseBuffers.Put(buffer)
+		// A blocked write must not hold much more than its reservation.
+		if cap(*buffer) < byteCount || cap(*buffer) > 2*byteCount {
+			*buffer = make([]byte, 0, byteCount)
+		}
+		return c.sendFrame(ctx, received, encodeResponse((*buffer)[:0], received, response))
+	}
+	buffer := responseBuffers.Get().(*[]byte)
+	frame := encodeResponse((*buffer)[:0], received, response)
 	// A blocked write of a small response must not hold a large buffer.
 	if *buffer = frame; 2*len(frame) < cap(frame) {
 		frame = append([]byte(nil), frame...)

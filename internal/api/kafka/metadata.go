@@ -1,6 +1,7 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -114,4 +115,26 @@ func (c *connection) selectUncheckedBrokers(received *request) []broker {
 	// If this gateway named itself as the leader, a client that loads metadata from it would never move.
 	otherGateways := slices.DeleteFunc(slices.Concat(gateways, unreachable), func(other broker) bool { return other.name == c.Name })
 	return slices.Concat(otherGateways, gateways, followers, view.coordinators)
+}
+
+// boundMetadataBytes returns an upper bound of the frame of a Metadata response in any version, and 0 for another response.
+func boundMetadataBytes(response kmsg.Response) int {
+	// These cover the fields of fixed length, and the lengths of the others.
+	const frameBytes, brokerBytes, topicBytes, partitionBytes, nodeIDBytes = 128, 24, 32, 26, 4
+	metadata, isMetadata := response.(*kmsg.MetadataResponse)
+	if !isMetadata {
+		return 0
+	}
+	byteCount := frameBytes
+	for _, listed := range metadata.Brokers {
+		byteCount += brokerBytes + len(listed.Host) + len(*cmp.Or(listed.Rack, new("")))
+	}
+	for _, topic := range metadata.Topics {
+		byteCount += topicBytes + len(*cmp.Or(topic.Topic, new("")))
+		for i := range topic.Partitions {
+			partition := &topic.Partitions[i]
+			byteCount += partitionBytes + nodeIDBytes*(len(partition.Replicas)+len(partition.ISR)+len(partition.OfflineReplicas))
+		}
+	}
+	return byteCount
 }

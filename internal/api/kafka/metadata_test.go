@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -137,4 +138,19 @@ func TestMetadataOmitsGatewaysThatRefuseConnectionsBeforeGossipListsThemAsDead(t
 			}
 		}
 	})
+}
+
+// crash-3095
+func TestBoundOfAMetadataResponseCoversEveryVersion(t *testing.T) {
+	partition := kmsg.MetadataResponseTopicPartition{Replicas: make([]int32, 200), ISR: make([]int32, 200)}
+	response := &kmsg.MetadataResponse{
+		ClusterID: new(strings.Repeat("f", 32)),
+		Brokers:   slices.Repeat([]kmsg.MetadataResponseBroker{{Host: strings.Repeat("h", 253)}}, 200),
+		Topics:    slices.Repeat([]kmsg.MetadataResponseTopic{{Topic: new(strings.Repeat("t", 249)), Partitions: []kmsg.MetadataResponseTopicPartition{partition}}}, 200),
+	}
+	for version := range response.MaxVersion() + 1 {
+		if length := len(encodeResponse(nil, &request{key: kmsg.Metadata, version: version, isFlexible: true}, response)); length > boundMetadataBytes(response) {
+			t.Errorf("version %d has %d bytes, and the bound is %d", version, length, boundMetadataBytes(response))
+		}
+	}
 }
