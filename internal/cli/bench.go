@@ -63,6 +63,9 @@ append failed.`,
 		if config.Credentials, err = connection.selectCredentials(); err != nil {
 			return err
 		}
+		if config.ClusterID, err = connection.readPinnedClusterID(); err != nil {
+			return err
+		}
 		if config.Servers, err = connection.listServers(service.RoleVoter); err != nil {
 			return err
 		}

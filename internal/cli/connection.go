@@ -81,11 +81,9 @@ func (f *connectionFlags) newClient(preferredRole service.Role) (*client.Client,
 	if err != nil {
 		return nil, err
 	}
-	clusterID := event.ClusterID(f.clusterID)
-	if !f.ignoresClusterIDFile {
-		if clusterID, err = selectClusterID(clusterID, f.credentialsDirectory); err != nil {
-			return nil, err
-		}
+	clusterID, err := f.readPinnedClusterID()
+	if err != nil {
+		return nil, err
 	}
 	// checkOffsetArgument examines each offset that a command does not get from the cluster.
 	cluster, err := client.New(client.Config{Servers: servers, Timeout: f.timeout, CompletesArrivingPages: true, ClusterID: (*clusterIDFlag)(&clusterID).String(), AllowUnpinnedReads: true, Credentials: source})
@@ -93,6 +91,14 @@ func (f *connectionFlags) newClient(preferredRole service.Role) (*client.Client,
 		err = fmt.Errorf("%w; set --credentials to a directory with ca.pem and token, such as quorlog-credentials/admin", err)
 	}
 	return cluster, err
+}
+
+// readPinnedClusterID returns the only cluster that the command may use, or zero.
+func (f *connectionFlags) readPinnedClusterID() (event.ClusterID, error) {
+	if f.ignoresClusterIDFile {
+		return event.ClusterID(f.clusterID), nil
+	}
+	return selectClusterID(event.ClusterID(f.clusterID), f.credentialsDirectory)
 }
 
 func (f *connectionFlags) selectCredentials() (client.Credentials, error) {

@@ -70,6 +70,10 @@ func loadTokenSession(connection *connectionFlags) (session tokenSession, err er
 	if identity.Client, err = credentials.LoadClient(session.source); err != nil || identity.Client == nil {
 		return session, cmp.Or(err, errors.New("token commands need --credentials with the admin directory from `quorlog init`"))
 	}
+	clusterID, err := connection.readPinnedClusterID()
+	if err = cmp.Or(err, identity.AdoptClusterID(clusterID)); err != nil {
+		return session, err
+	}
 	session.Dialer = transport.Dialer{Identity: identity, Resolver: new(transport.Resolver)}
 	_, token := identity.Client.PrepareDial()
 	session.ownClaims, err = auth.ReadClaims(token)

@@ -50,6 +50,8 @@ type Config struct {
 	MemberHost string
 	// Credentials need the append and read scopes, if the cluster is secure.
 	Credentials credentials.ClientSource
+	// ClusterID, unless zero, is the only cluster to which native connections are made. They supply the addresses of HTTP producers.
+	ClusterID event.ClusterID
 	// Rate is the mean number of new appends a second. Resent duplicates are additional.
 	Rate int
 	// SecondaryRate is the mean number of further appends a second, sent with ProtocolClient, or with

@@ -101,7 +101,7 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 		return nil, err
 	}
 	g := &Generator{
-		dialer:    &dialer{credentials: loaded},
+		dialer:    &dialer{credentials: loaded, clusterID: config.ClusterID},
 		config:    config,
 		workload:  workload{seed: config.Seed, payload: config.Payload, eventBytes: config.EventBytes, topics: config.Topics, newTopicPeriod: config.NewTopicPeriod, keyCount: config.KeyCount, conditionalPercent: config.ConditionalPercent, hasMultipleEvents: config.IsMixed && config.Protocol != ProtocolHTTP},
 		protocol:  newNativeProtocol(config.getAttemptTimeout()),

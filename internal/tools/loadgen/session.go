@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
@@ -17,6 +18,7 @@ import (
 type dialer struct {
 	// credentials is nil without TLS.
 	credentials *credentials.Client
+	clusterID   event.ClusterID
 	resolver    transport.Resolver
 	// currentAddresses maps the first address of each voter slot to its present one.
 	currentAddresses sync.Map
@@ -29,6 +31,9 @@ func (d *dialer) dialNative(ctx context.Context, address string) (*transport.Con
 		address = current.(string)
 	}
 	identity := &transport.Identity{Security: transport.Security{Client: d.credentials}}
+	if err := identity.AdoptClusterID(d.clusterID); err != nil {
+		return nil, err
+	}
 	return transport.Dialer{Identity: identity, Resolver: &d.resolver}.Dial(ctx, address, transport.ChannelClient)
 }
 

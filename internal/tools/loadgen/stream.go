@@ -61,9 +61,11 @@ func (s *stream) runProducer() {
 	}
 }
 
-// newClient adds the credentials to config, whose servers must be members.
+// newClient adds the credentials and the cluster ID to config, whose servers must be members.
 func (g *Generator) newClient(config client.Config) *client.Client {
-	config.Credentials = g.config.Credentials
+	if config.Credentials = g.config.Credentials; !g.config.ClusterID.IsZero() {
+		config.ClusterID = g.config.ClusterID.String()
+	}
 	connection, err := client.New(config)
 	if err != nil {
 		panic(err) // Start has checked the credentials.
