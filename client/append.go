@@ -36,6 +36,9 @@ func (c *Client) appendEvents(ctx context.Context, requestID, after string, cond
 	if err == nil {
 		request.Conditions, err = c.encodeConditions(ctx, conditions)
 	}
+	if err == nil {
+		err = c.checkExpectedVersions(ctx, requestID, events)
+	}
 	if err != nil {
 		return Receipt{}, newAppendError(requestID, false, err)
 	}

@@ -48,9 +48,9 @@ type Config struct {
 	DisableDiscovery bool
 	// ClusterID, unless empty, makes any other cluster, such as a restored one, fail with
 	// [ErrHistoryMismatch]. See [Client.GetClusterID]. If it is empty and the cluster was restored,
-	// an offset above 0 fails likewise, unless AllowUnpinnedReads is set.
+	// an offset or an expected version above 0 fails likewise, unless AllowUnpinnedReads is set.
 	ClusterID string
-	// AllowUnpinnedReads states that every offset which the program passes to this Client comes from
+	// AllowUnpinnedReads states that every offset and version which the program passes to this Client comes from
 	// this Client: from a named cursor, a receipt or a page. It then needs no ClusterID after a restore.
 	// A program that stores offsets elsewhere must not set it, or it skips events after a restore.
 	AllowUnpinnedReads bool

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -41,7 +42,12 @@ func (c *Client) checkPosition(ctx context.Context, current *session, nextOffset
 		return nil
 	}
 	guard := service.HistoryGuard{GetClusterID: c.servers.identity.ClusterID}
-	refusal, isRefused := errors.AsType[*problem.Error](guard.CheckPosition(nextOffset, event.ClusterID{}, "Config.ClusterID"))
+	return confirmRefusal(ctx, current, guard.CheckPosition(nextOffset, event.ClusterID{}, "Config.ClusterID"))
+}
+
+// confirmRefusal returns the error of a service.HistoryGuard, unless the server admits clients without a cluster ID.
+func confirmRefusal(ctx context.Context, current *session, guardError error) error {
+	refusal, isRefused := errors.AsType[*problem.Error](guardError)
 	if !isRefused {
 		return nil
 	}
@@ -49,7 +55,7 @@ func (c *Client) checkPosition(ctx context.Context, current *session, nextOffset
 	if err := current.fetchDocument(ctx, clientproto.KindStatus, &status); err != nil || status.AllowsUnpinnedReads {
 		return err
 	}
-	return fmt.Errorf("%w: %s, or set Config.AllowUnpinnedReads if the program stores no offset outside the cluster", ErrHistoryMismatch, refusal.Detail)
+	return fmt.Errorf("%w: %s, or set Config.AllowUnpinnedReads if the program stores no offset or version outside the cluster", ErrHistoryMismatch, refusal.Detail)
 }
 
 // encodeConditions guards a cursor move like the save of a cursor. It asks a server only until the cluster is known, or if that was restored.
@@ -65,4 +71,28 @@ func (c *Client) encodeConditions(ctx context.Context, conditions *Conditions) (
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
 	return encoded, c.runLeaderQuery(ctx, func(current *session) error { return c.checkPosition(ctx, current, conditions.Cursor.To) })
+}
+
+// checkExpectedVersions refuses a version that may have been read before a restore, unless requestID is stored.
+// It asks a server only until the cluster is known, or if that was restored.
+func (c *Client) checkExpectedVersions(ctx context.Context, requestID string, events []Event) error {
+	if c.trustsOffsets || !slices.ContainsFunc(events, func(current Event) bool { return current.Version > 1 }) {
+		return nil
+	}
+	guard := service.HistoryGuard{GetClusterID: c.servers.identity.ClusterID}
+	if !guard.MayRefuseVersions() {
+		return nil
+	}
+	ctx, cancel := c.applyTimeout(ctx, 0)
+	defer cancel()
+	return c.runLeaderQuery(ctx, func(current *session) error {
+		refusal := confirmRefusal(ctx, current, guard.CheckVersion(event.FindExpectedVersion(convertEvents(events)), "Config.ClusterID"))
+		if !errors.Is(refusal, ErrHistoryMismatch) {
+			return refusal
+		}
+		if _, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindFind, RequestID: requestID}); !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		return refusal
+	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -75,13 +76,17 @@ type Record struct {
 	Writer string
 	// AppendPosition locates the event in its append.
 	AppendPosition AppendPosition
+	// MovesCursor is true if the event's append had a [CursorMove]. Only a read or tail without a filter sets it.
+	// A leader of v0.4.0 did not record the append, so all that it committed together with a move have it.
+	MovesCursor bool
 }
 
 // AppendPosition is the Index, from 0, of an event among the Count events of its append. It is zero for an append of one event.
 type AppendPosition = struct{ Index, Count uint32 }
 
-// assign sets each field in place, which saves a copy of the record.
-func (r *Record) assign(source *event.Record) {
+// assign sets each field in place, which saves a copy of the record. movingOffsets is from listMovingOffsets.
+func (r *Record) assign(source *event.Record, movingOffsets []Offset) {
+	_, r.MovesCursor = slices.BinarySearch(movingOffsets, source.Offset-Offset(source.AppendPosition.Index))
 	r.Event, r.Offset, r.RequestID = Event(source.Event), source.Offset, source.RequestID
 	r.Timestamp, r.Writer, r.AppendPosition = source.Timestamp, source.Writer, source.AppendPosition
 }

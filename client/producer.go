@@ -80,6 +80,9 @@ func (p *Producer) AppendIf(ctx context.Context, requestID string, conditions Co
 	if err == nil {
 		request.Conditions, err = p.client.encodeConditions(ctx, &conditions)
 	}
+	if err == nil {
+		err = p.client.checkExpectedVersions(ctx, requestID, events)
+	}
 	if err != nil {
 		return newAppendError(requestID, false, err)
 	}

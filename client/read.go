@@ -194,17 +194,26 @@ func (c *Client) attemptQuery(ctx context.Context, verify verifier, query func(*
 	return err
 }
 
+// listMovingOffsets returns the first offsets of the page's appends that have moved a cursor, in ascending order.
+func listMovingOffsets(received service.Page) (offsets []Offset) {
+	for _, batch := range received.Batches {
+		offsets = batch.AppendMovingOffsets(offsets)
+	}
+	return offsets
+}
+
 func decodePage(received service.Page) (page Page, err error) {
 	var records []Record
 	if received.Selection == nil {
 		records = make([]Record, 0, min(received.NextOffset-received.From, service.MaxPageEvents))
 	}
+	movingOffsets := listMovingOffsets(received)
 	for record, err := range received.Records() {
 		if err != nil {
 			return Page{}, err
 		}
 		records = slices.Grow(records, 1)[:len(records)+1]
-		records[len(records)-1].assign(&record)
+		records[len(records)-1].assign(&record, movingOffsets)
 	}
 	return Page{
 		Records: records, NextOffset: received.NextOffset, EndOffset: received.EndOffset, IsLeaderRead: received.IsLeaderRead, IsUntilReached: received.IsUntilReached,

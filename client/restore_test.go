@@ -85,3 +85,21 @@ func TestReadersThatMayPassARestorePoint(t *testing.T) {
 		})
 	}
 }
+
+func TestExpectedVersionAfterARestoreNeedsTheClusterID(t *testing.T) {
+	address := startRestoredServer(t, false)
+	unpinned, pinned := newClient(t, client.Config{}, address), newClient(t, client.Config{ClusterID: restoredClusterID.String()}, address)
+	newPayment := func(key string, version uint64) client.Event {
+		return client.Event{Topic: "payments", Key: []byte(key), Version: version}
+	}
+	_, err := unpinned.Append(t.Context(), "new-key", newPayment("a", 1), newPayment("a", 2))
+	expectError(t, err, nil)
+	_, err = unpinned.Append(t.Context(), "stale", newPayment("b", 1), newPayment("a", 3))
+	expectError(t, err, client.ErrHistoryMismatch, client.ErrRefused)
+	expectError(t, unpinned.NewProducer(client.ProducerConfig{}).Append(t.Context(), "stale", nil, newPayment("a", 3)), client.ErrHistoryMismatch, client.ErrRefused)
+	// The second call is the retry of a stored append.
+	for _, cluster := range []*client.Client{pinned, unpinned} {
+		_, err = cluster.Append(t.Context(), "current", newPayment("a", 3))
+		expectError(t, err, nil)
+	}
+}

@@ -35,8 +35,9 @@ func (p tailPage) iterateRecords() iter.Seq2[Record, error] {
 	if p.awaitDecoded == nil {
 		return func(yield func(Record, error) bool) {
 			var record Record
+			movingOffsets := listMovingOffsets(p.Page)
 			for source, err := range p.Records() {
-				if record.assign(&source); !yield(record, err) {
+				if record.assign(&source, movingOffsets); !yield(record, err) {
 					return
 				}
 			}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -32,8 +33,12 @@ type appendOptions struct {
 	isWhole, isJSON          bool
 	isDataNull               bool
 	allowsPartialAppends     bool
-	// wasLogEmpty is from the start of an import.
-	wasLogEmpty bool
+	allowsRepeats            bool
+	// prepareImport sets the remaining fields at the start of an import. recordImporter describes them.
+	wasLogEmpty  bool
+	minOffset    client.Offset
+	conditions   *conditionMapper
+	checkVersion func(expectedVersion uint64) error
 }
 
 func newAppendCommand() *cobra.Command {
@@ -60,13 +65,14 @@ With --request-id-field or --input-format jsonl, each line has its own request I
 		RunE: options.run,
 	}
 	options.connection = addConnectionFlags(command)
-	command.Flags().Var(&options.connection.clusterID, "cluster-id", "the only cluster to append to, which --move-cursor needs after a restore")
+	command.Flags().Var(&options.connection.clusterID, "cluster-id", "the only cluster to append to, which --move-cursor and an expected version above 0 need after a restore")
 	flags := command.Flags()
 	flags.StringVar(&options.requestID, "request-id", "", "`ID` that makes a repeated run store nothing twice (default a new UUID)")
 	flags.StringVarP(&options.file, "file", "f", "", "read `FILE` instead of standard input")
 	flags.BoolVar(&options.isWhole, "whole", false, "store the input's exact bytes as one event")
 	flags.Var(&options.inputFormat, "input-format", "jsonl appends the events that read --format jsonl printed; raw stores each line as it is, even if it is part of a JSON document")
 	flags.BoolVar(&options.allowsPartialAppends, "allow-partial-appends", false, "import exported lines without append_count, as earlier releases and the HTTP API print them")
+	flags.BoolVar(&options.allowsRepeats, "allow-repeats", false, "import into a restored cluster also offsets that it has trimmed, and appends that moved a cursor")
 	flags.Var(&options.requestIDField, "request-id-field", "take each request ID from this `FIELD` of the JSON line; /outer/inner names a nested one")
 	flags.StringVar(&options.requestIDPrefix, "request-id-prefix", "", "`PREFIX` of each request ID that is taken from the input")
 	flags.Var(&options.keyField, "key-field", "take each key from this `FIELD` of the JSON line")
@@ -126,6 +132,9 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 	if err := checkOffsetArgument(command, cluster, conditions.Cursor.To); err != nil {
 		return err
 	}
+	if err := checkVersionArgument(command, cluster, o.requestID, o.expectedVersion); err != nil {
+		return err
+	}
 	summary := appendSummary{RequestID: o.requestID}
 	current := upload{producer: cluster.NewProducer(client.ProducerConfig{}), conditions: client.Conditions(conditions), summary: summary}
 	if hasRequestID && len(arguments) == 0 {
@@ -141,11 +150,14 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 		},
 		countDuplicate: current.addReceipt,
 	}
-	if err == nil && o.inputFormat.value == formatJSONLines && !hasRequestID {
-		o.wasLogEmpty = isLogEmpty(command.Context(), cluster)
+	if err == nil && o.inputFormat.value == formatJSONLines {
+		err = o.prepareImport(command, cluster)
 	}
 	if err == nil {
 		summary, err = current.run(command.Context(), func(send sendFunc) error { return o.sendInput(input, isWhole, template, kafkaBatches, send) })
+	}
+	if err == nil {
+		err = o.conditions.reportOmissions()
 	}
 	return o.reportResult(command.OutOrStdout(), &summary, err)
 }
@@ -163,6 +175,8 @@ func (o *appendOptions) checkFlags(flags *pflag.FlagSet, isWhole, hasInputIDs bo
 		return errors.New("--move-cursor applies to one append; pass DATA, --whole or --null-data")
 	case o.allowsPartialAppends && !isImport:
 		return errors.New("--allow-partial-appends applies to an export; pass --input-format jsonl")
+	case o.allowsRepeats && !isImport:
+		return errors.New("--allow-repeats applies to an export; pass --input-format jsonl")
 	case o.requestIDPrefix != "" && !hasInputIDs:
 		return errors.New("--request-id-prefix applies to request IDs in the input; pass --request-id-field, or --input-format jsonl without --request-id")
 	case flags.Changed("request-id"):
@@ -184,6 +198,7 @@ func (o *appendOptions) sendInput(input io.Reader, isWhole bool, template event.
 		return readLines(input, sender.sendData)
 	case o.inputFormat.value == formatJSONLines:
 		importer := recordImporter{topic: o.topic, keepsRequestIDs: o.requestID == "", allowsPartialAppends: o.allowsPartialAppends, send: sendWithPrefix}
+		importer.minOffset, importer.conditions, importer.checkVersion = o.minOffset, o.conditions, o.checkVersion
 		importer.kafkaIDs.wasLogEmpty = o.wasLogEmpty
 		importer.kafkaIDs.findRequest = func(requestID string) (client.Receipt, error) {
 			return kafkaBatches.findRequest(o.requestIDPrefix + requestID)
@@ -272,6 +287,11 @@ func (o *appendOptions) reportResult(output io.Writer, summary *appendSummary, f
 		resume += " with --request-id " + quoteForShell(o.requestID)
 	}
 	switch {
+	case errors.Is(failure, client.ErrVersionConflict) && o.conditions != nil:
+		return fmt.Errorf("%w\n%s.\nWith a token that may read the topic, the next run omits that append and stores the others", failure, summary)
+	case summary.Count > 0 && slices.ContainsFunc([]error{errAppendsOmitted, errDuplicatesUnknown, client.ErrVersionConflict, problem.HistoryMismatch},
+		func(permanent error) bool { return errors.Is(failure, permanent) }):
+		return fmt.Errorf("%w\n%s", failure, summary)
 	case errors.Is(failure, client.ErrRequestIDConflict) && o.requestID == "":
 		return fmt.Errorf("%w\n%s.\nA request ID is unique in the whole log; correct that line, or separate the IDs of different sources with --request-id-prefix.\n%s",
 			failure, summary, resume)

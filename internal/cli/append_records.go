@@ -29,6 +29,11 @@ type recordImporter struct {
 	// kafkaBatches is nil if the events are stored again in any case.
 	kafkaBatches *kafkaBatchFinder
 	decoder      eventjson.RecordDecoder
+	// minOffset is the start of a restored cluster's log. The lines below it may be events that it has trimmed.
+	minOffset client.Offset
+	// conditions, unless nil, adapts or omits each append. checkVersion, unless nil, guards the versions of events with derived request IDs.
+	conditions   *conditionMapper
+	checkVersion func(expectedVersion uint64) error
 
 	// These fields describe the append that the next line may extend.
 	requestID             string
@@ -37,6 +42,7 @@ type recordImporter struct {
 	lineNumber, byteCount int
 	// expectedCount is 0 unless a line has stated the append's number of events.
 	expectedCount int
+	movesCursor   bool
 }
 
 const (
@@ -101,6 +107,12 @@ func (i *recordImporter) decodeLine(text []byte) (line importedLine, err error) 
 	}
 	record.Event = cloneEvent(record.Event)
 	line.record, line.hasOffset = record, i.decoder.HasOffset()
+	if line.hasOffset && record.Offset < i.minOffset {
+		return line, newTrimmedOffsetError(record.Offset, i.minOffset)
+	}
+	if record.Version > 0 && i.conditions != nil {
+		i.conditions.startLookup(&record.Event)
+	}
 	if batchName, isReserved := strings.CutPrefix(record.RequestID, event.KafkaIDPrefix); !isReserved {
 		i.kafkaIDs.recordCopy(record.RequestID)
 	} else if i.keepsRequestIDs {
@@ -112,6 +124,12 @@ func (i *recordImporter) decodeLine(text []byte) (line importedLine, err error) 
 func (i *recordImporter) addLine(line importedLine) (err error) {
 	lineNumber, record := line.number, line.record
 	if !i.keepsRequestIDs {
+		if record.Version > 1 && i.checkVersion != nil {
+			if err := i.checkVersion(record.Version - 1); err != nil {
+				return addLineNumber(lineNumber, err)
+			}
+			i.checkVersion = nil
+		}
 		return i.send(lineNumber, "", record.Event)
 	}
 	if record.AppendPosition.Count == 0 && line.hasOffset && !i.allowsPartialAppends {
@@ -142,7 +160,7 @@ func (i *recordImporter) addLine(line importedLine) (err error) {
 		if err := i.sendAppend(); err != nil {
 			return err
 		}
-		i.requestID, i.lineNumber = record.RequestID, lineNumber
+		i.requestID, i.lineNumber, i.movesCursor = record.RequestID, lineNumber, record.MovesCursor
 	} else if record.Offset != i.lastOffset+1 {
 		return newPartialAppendError(lineNumber, i.requestID, fmt.Sprintf("between the offsets %d and %d", i.lastOffset, record.Offset))
 	}
@@ -169,6 +187,11 @@ func (i *recordImporter) sendAppend() error {
 	}
 	if i.events, i.byteCount, i.expectedCount = i.events[:0], 0, 0; len(events) == 0 {
 		return nil
+	}
+	if i.conditions != nil {
+		if isOmitted, err := i.conditions.mapAppend(i.lineNumber, i.requestID, events, i.movesCursor); isOmitted || err != nil {
+			return addLineNumber(i.lineNumber, err)
+		}
 	}
 	return i.send(i.lineNumber, i.requestID, events...)
 }

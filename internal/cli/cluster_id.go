@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -59,11 +60,31 @@ func checkOffsetArgument(command *cobra.Command, cluster *client.Client, offset 
 	if offset == 0 || command.Flag("cluster-id").Value.String() != "" {
 		return nil
 	}
-	text, err := cluster.GetClusterID(command.Context())
+	guard, err := fetchHistoryGuard(command.Context(), cluster)
+	return cmp.Or(err, guard.CheckPosition(offset, event.ClusterID{}, "--cluster-id"))
+}
+
+// checkVersionArgument is checkOffsetArgument for the version that the append requestID expects of its key. A stored append passes.
+func checkVersionArgument(command *cobra.Command, cluster *client.Client, requestID string, expectedVersion uint64) error {
+	if expectedVersion == 0 || command.Flag("cluster-id").Value.String() != "" {
+		return nil
+	}
+	guard, err := fetchHistoryGuard(command.Context(), cluster)
+	refusal := guard.CheckVersion(expectedVersion, "--cluster-id")
+	if refusal == nil || requestID == "" {
+		return cmp.Or(err, refusal)
+	}
+	if _, err = cluster.FindRequest(command.Context(), requestID); errors.Is(err, client.ErrNotFound) {
+		return refusal
+	}
+	return err
+}
+
+func fetchHistoryGuard(ctx context.Context, cluster *client.Client) (service.HistoryGuard, error) {
+	text, err := cluster.GetClusterID(ctx)
 	if err != nil {
-		return err
+		return service.HistoryGuard{}, err
 	}
 	actual, err := event.ParseClusterID(text)
-	guard := service.HistoryGuard{GetClusterID: func() event.ClusterID { return actual }}
-	return cmp.Or(err, guard.CheckPosition(offset, event.ClusterID{}, "--cluster-id"))
+	return service.HistoryGuard{GetClusterID: func() event.ClusterID { return actual }}, err
 }

@@ -105,7 +105,7 @@ func newServeCommand() *cobra.Command {
 	addArchiveFlags(flags, &config.Archive)
 	// It spares HTTP readers of a restored cluster the cluster_id parameter. It is off because a reader of the
 	// old cluster could then skip events; turn it on once none is left. See journal/decisions/restore.md.
-	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let Go, HTTP and Kafka readers resume at an offset above 0 without naming the cluster ID")
+	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let Go, HTTP and Kafka clients use an offset or expected version above 0 without naming the cluster ID")
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU, or one on a gateway with little load)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
 	// It avoids stalls of tens of milliseconds while the heap grows. It is off on loopback, where voters share

@@ -106,6 +106,7 @@ type RecordDecoder struct {
 		Version     uint64       `json:"version"`
 		AppendIndex uint32       `json:"append_index"`
 		AppendCount uint32       `json:"append_count"`
+		MovesCursor bool         `json:"moves_cursor"`
 		// IsAppendPositionUnknown is in some exports of v0.3.0, in place of AppendCount.
 		IsAppendPositionUnknown bool `json:"append_position_unknown"`
 		eventObject
@@ -123,6 +124,7 @@ func (d *RecordDecoder) HasOffset() bool { return d.object.Offset != absentOffse
 func (d *RecordDecoder) DecodeRecord(line []byte) (event.Record, error) {
 	object := &d.object
 	object.Offset, object.RequestID, object.AppendIndex, object.AppendCount, object.Version = absentOffset, "", 0, 0, 0
+	object.MovesCursor = false
 	object.reset()
 	if err := unmarshalLine(line, object, recordSyntax); err != nil {
 		return event.Record{}, err
@@ -130,7 +132,7 @@ func (d *RecordDecoder) DecodeRecord(line []byte) (event.Record, error) {
 	converted, err := object.convertToEvent(0)
 	converted.Version = cmp.Or(converted.Version, object.Version)
 	position := event.AppendPosition{Index: object.AppendIndex, Count: object.AppendCount}
-	record := event.Record{Event: converted, RequestID: object.RequestID, AppendPosition: position}
+	record := event.Record{Event: converted, RequestID: object.RequestID, AppendPosition: position, MovesCursor: object.MovesCursor}
 	if d.HasOffset() {
 		record.Offset = object.Offset
 	}

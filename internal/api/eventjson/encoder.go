@@ -56,6 +56,9 @@ func (e *Encoder) AppendView(buffer []byte, record *event.RecordView) []byte {
 		}
 		buffer = strconv.AppendUint(append(buffer, `,"append_count":`...), uint64(max(position.Count, 1)), 10)
 	}
+	if record.MovesCursor {
+		buffer = append(buffer, `,"moves_cursor":true`...)
+	}
 	if record.Topic != "" {
 		buffer = appendText(e, append(buffer, `,"topic":`...), record.Topic)
 	}

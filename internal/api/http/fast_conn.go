@@ -115,7 +115,9 @@ func (c *fastConn) validateRequest(request simpleRequest) (event.Append, error) 
 		return event.Append{}, err
 	}
 	built, err := buildSimpleAppend(request)
-	if err == nil {
+	if err == nil && c.handler.needsVersionCheck(&built) {
+		err = errNeedsHistoryCheck
+	} else if err == nil {
 		err = grant.AuthorizeAppend(&built)
 	}
 	return built, err

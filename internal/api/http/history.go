@@ -7,6 +7,8 @@ import (
 	"net/url"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 )
 
 // errNeedsHistoryCheck passes a request from a fastConn to the handler, because that check may block.
-var errNeedsHistoryCheck = errors.New("the append names a cluster, or moves a cursor")
+var errNeedsHistoryCheck = errors.New("the append names a cluster, or has a condition that may be from another one")
 
 // checkHistory applies the service.HistoryGuard, and names the cluster in the response. A member
 // that has just started may learn its cluster during a read, so a read repeats the check with its
@@ -43,11 +45,30 @@ func (h *handler) checkCursorHistory(ctx context.Context, response http.Response
 	return h.checkHistory(response, query, nextOffset)
 }
 
-// checkAppendHistory guards a cursor move like the save of a cursor. It also refuses any append for another cluster.
+// checkAppendHistory guards a cursor move like the save of a cursor, and an expected version likewise. It also refuses any append for another cluster.
 func (h *handler) checkAppendHistory(ctx context.Context, response http.ResponseWriter, query url.Values, request *event.Append) error {
 	conditions, err := request.Conditions.Decode()
-	if err != nil || conditions.Cursor.Name == "" && !query.Has(clusterIDParameter) {
+	isPinned, needsVersionCheck := query.Has(clusterIDParameter), h.needsVersionCheck(request)
+	if err != nil || conditions.Cursor.Name == "" && !isPinned && !needsVersionCheck {
 		return err
 	}
-	return h.checkCursorHistory(ctx, response, query, conditions.Cursor.To)
+	if err := h.checkCursorHistory(ctx, response, query, conditions.Cursor.To); err != nil || isPinned || !needsVersionCheck {
+		return err
+	}
+	refusal := h.backend.HistoryGuard.CheckVersion(request.FindExpectedVersion(), clusterIDParameter)
+	if refusal == nil {
+		return nil
+	}
+	// The retry of a stored append gets its receipt.
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	if _, err = h.backend.FindRequest(ctx, request.RequestID); errors.Is(err, problem.NotFound) {
+		return refusal
+	}
+	return err
+}
+
+// needsVersionCheck does not block. It is false if the expected versions of request need no cluster ID.
+func (h *handler) needsVersionCheck(request *event.Append) bool {
+	return h.backend.HistoryGuard.MayRefuseVersions() && request.FindExpectedVersion() > 0
 }

@@ -49,7 +49,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 		groupBytes := 0
 		for i := range group {
 			line := &group[i]
-			if line.err == nil && line.request.Conditions != "" {
+			if line.err == nil && line.request.IsConditional() {
 				if err := h.checkAppendHistory(request.Context(), response, query, &line.request); err != nil {
 					line.refuse(err)
 				}

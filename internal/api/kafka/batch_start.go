@@ -163,6 +163,9 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 	if err := pending.checkVersionedBatch(); err != nil {
 		return err
 	}
+	if err := c.checkExpectedVersions(ctx, received, pending.appends); err != nil {
+		return err
+	}
 	if err := c.checkOrder(pending); err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package kafkaapi
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"strings"
 	"sync"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
 // getLeaderEpoch identifies a history, and not a term: an election never removes what a consumer
@@ -90,4 +93,28 @@ func (s *server) findEpochEnd(query kmsg.OffsetForLeaderEpochRequestTopicPartiti
 	// Every ancestor shares the log below this offset.
 	restoreOffset, _ := s.Backend.HistoryGuard.FindClusterID().GetRestoreOffset()
 	return int64(restoreOffset), nil
+}
+
+// checkExpectedVersions is checkPosition for the versions that a producer's appends expect. The retry of a stored append passes.
+func (c *connection) checkExpectedVersions(ctx context.Context, received *request, appends []event.Append) error {
+	guard := c.Backend.HistoryGuard
+	if !guard.MayRefuseVersions() {
+		return nil
+	}
+	for i := range appends {
+		expectedVersion := appends[i].FindExpectedVersion()
+		if expectedVersion == 0 || strings.Contains(received.clientID, guard.FindClusterID().String()) {
+			continue
+		}
+		// The lookup also makes a member that has just started learn its cluster.
+		if _, err := c.findRequest(ctx, appends[i].RequestID); err == nil {
+			continue
+		} else if !errors.Is(err, problem.NotFound) {
+			return fmt.Errorf("cannot look up the request ID of a record with an expected version (%w): %w", err, kerr.NotLeaderForPartition)
+		}
+		if err := guard.CheckVersion(expectedVersion, "client.id"); err != nil && !strings.Contains(received.clientID, guard.FindClusterID().String()) {
+			return problem.Errorf(problem.InvalidRequest, "%v", err)
+		}
+	}
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
@@ -68,4 +69,23 @@ func TestRestoredClusterFencesEpochZeroOnlyForClientsThatTrackEpochs(t *testing.
 			t.Errorf("%q with the client ID %q got the error %v at offset %d, expected %v", test.softwareName, test.clientID, actual, test.offset, test.expected)
 		}
 	}
+}
+
+func TestRestoredClusterNeedsItsIDForAnExpectedVersion(t *testing.T) {
+	clusterID, log := event.NewClusterID([16]byte{9}, event.LogPosition{Index: 1}), servicetest.NewLog()
+	config := newConfig(log)
+	config.Backend.HistoryGuard = service.HistoryGuard{GetClusterID: func() event.ClusterID { return clusterID }}
+	var producerID int64
+	sendRecord := func(clientID, expectedVersion, record string) *testConn {
+		conn := dialNewServer(t, config)
+		conn.clientID, producerID = clientID, producerID+1
+		conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: franzSoftwareName, ClientSoftwareVersion: "1"})
+		conn.sendBatch(testBatch{topic: "payments", producerID: producerID, headers: []kmsg.Header{{Key: kafkarecord.ExpectedVersionHeader, Value: []byte(expectedVersion)}}}, record)
+		return conn
+	}
+	sendRecord("worker", "0", "payment=a").expectOffset(0)
+	sendRecord("worker", "1", "stale=b").expectProduceError(kerr.InvalidRecord)
+	sendRecord("worker-"+clusterID.String(), "1", "refund=c").expectOffset(1)
+	sendRecord("worker", "1", "refund=c").expectOffset(1)
+	requireValues(t, log, "a", "c")
 }

@@ -59,6 +59,12 @@ func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch,
 	if len(changes) > 0 {
 		freeBytes -= len(changes) + maxEntryOverheadBytes
 	}
+	movingAppends := draft.StateChanges.movingAppends.Buffer
+	if len(movingAppends) == 0 || len(movingAppends)+maxEntryOverheadBytes > freeBytes {
+		movingAppends = nil
+	} else {
+		freeBytes -= len(movingAppends) + maxEntryOverheadBytes
+	}
 	if summary := e.topics.encodeSummary(); len(summary) > 0 && len(summary) <= freeBytes {
 		encoder.PutBytes(summary)
 		finishDirectoryEntry(&encoder, 0, 0, partitionSummaryKind)
@@ -73,6 +79,10 @@ func (e *directoryEncoder) appendDirectory(header []byte, draft *UnencodedBatch,
 	if len(changes) > 0 {
 		encoder.PutBytes(changes)
 		finishDirectoryEntry(&encoder, 0, 0, stateChangesKind)
+	}
+	if movingAppends != nil {
+		encoder.PutBytes(movingAppends)
+		finishDirectoryEntry(&encoder, 0, 0, movingAppendsKind)
 	}
 	return append(encoder.Buffer, e.entries.Buffer...)
 }

@@ -40,6 +40,8 @@ type Record struct {
 	Writer string
 	// AppendPosition locates the event in its append.
 	AppendPosition AppendPosition
+	// MovesCursor is set only in exports. See Batch.AppendMovingOffsets.
+	MovesCursor bool
 }
 
 // AppendPosition is the index of an event among the Count events of its append. It is zero for an append

@@ -14,9 +14,15 @@ import (
 //	0 uvarint | cursor name bytes | next offset uvarint
 const stateChangesKind ContentHash = 4
 
-// StateChanges collects that entry. The zero value is empty.
+// A batch with cursor moves names their appends in the next entry, unless it is full or older than that entry.
+// Its content hash is movingAppendsKind, and its request ID has for each such append:
+//
+//	offset minus the batch's first uvarint
+const movingAppendsKind ContentHash = 6
+
+// StateChanges collects those entries. The zero value is empty.
 type StateChanges struct {
-	encoder wire.Encoder
+	encoder, movingAppends wire.Encoder
 	// topicSpan locates the previous topic in encoder.
 	topicSpan byteSpan
 }
@@ -41,8 +47,9 @@ func (c *StateChanges) AddVersion(change VersionChange) {
 	c.encoder.PutUvarint(uint64(change.Offset))
 }
 
-// AddCursorMove omits move.From.
-func (c *StateChanges) AddCursorMove(move CursorMove) {
+// AddCursorMove omits move.From. appendOffset counts from the batch's first.
+func (c *StateChanges) AddCursorMove(move CursorMove, appendOffset Offset) {
+	c.movingAppends.PutUvarint(uint64(appendOffset))
 	c.encoder.PutUvarint(0)
 	c.encoder.PutString(move.Name)
 	c.encoder.PutUvarint(uint64(move.To))
@@ -67,4 +74,31 @@ func (b Batch) DecodeStateChanges(versions []VersionChange, moves []CursorMove) 
 		return nil, nil, fmt.Errorf("%w: state changes of batch %d: %w", ErrCorruptBatch, b.Index(), err)
 	}
 	return versions, moves, nil
+}
+
+// AppendMovingOffsets appends the first offset of each append that has moved a cursor, in log order.
+// If the batch has a move and does not name its append, those are all of its appends.
+func (b Batch) AppendMovingOffsets(offsets []Offset) []Offset {
+	if encoded, isNamed := b.findEntry(movingAppendsKind); isNamed {
+		for decoder := wire.NewDecoder(encoded); decoder.Len() > 0 && decoder.Err() == nil; {
+			offsets = append(offsets, b.FirstOffset()+Offset(decoder.ReadUvarint()))
+		}
+	} else if b.hasCursorMove() {
+		for stored := range b.Directory() {
+			offsets = append(offsets, stored.Offset)
+		}
+	}
+	return offsets
+}
+
+func (b Batch) hasCursorMove() bool {
+	encoded, _ := b.findEntry(stateChangesKind)
+	for decoder := wire.NewDecoder(encoded); decoder.Len() > 0 && decoder.Err() == nil; decoder.ReadUvarint() {
+		if decoder.ReadUvarint() == 0 {
+			return true
+		}
+		decoder.ReadBytes()
+		decoder.ReadBytes()
+	}
+	return false
 }

@@ -132,3 +132,34 @@ func (a *Append) validateVersionList(decoder *wire.Decoder) error {
 	}
 	return nil
 }
+
+// FindExpectedVersion is the function of that name for the events of a valid append.
+func (a *Append) FindExpectedVersion() uint64 {
+	if !a.HasVersions() {
+		return 0
+	}
+	var events []Event
+	for _, current := range a.IterateEvents {
+		events = append(events, *current)
+	}
+	return FindExpectedVersion(events)
+}
+
+// FindExpectedVersion returns the first version above 0 that one of events expects of its key, or 0.
+// The version of an earlier one of events does not count.
+func FindExpectedVersion(events []Event) uint64 {
+	var newKeys map[[2]string]bool
+	for index := range events {
+		current := &events[index]
+		key := [2]string{current.Topic, aliasString(current.Key)}
+		if current.Version > 1 && !newKeys[key] {
+			return current.Version - 1
+		} else if current.Version == 1 && index+1 < len(events) {
+			if newKeys == nil {
+				newKeys = map[[2]string]bool{}
+			}
+			newKeys[key] = true
+		}
+	}
+	return 0
+}

@@ -48,3 +48,21 @@ func (g HistoryGuard) CheckPosition(nextOffset event.Offset, pinned event.Cluste
 	}
 	return problem.Errorf(problem.HistoryMismatch, "%s; for a position in this cluster's log, pass %s=%s", cause, parameter, actual)
 }
+
+// CheckVersion is CheckPosition for the version that an append without a cluster ID expects of its key. A restored
+// cluster reuses the versions of lost events, so the writer may have read another event than this cluster's.
+func (g HistoryGuard) CheckVersion(expectedVersion uint64, parameter string) error {
+	actual := g.FindClusterID()
+	if _, isRestored := actual.GetRestoreOffset(); !isRestored || expectedVersion == 0 || g.AllowsUnpinnedReads {
+		return nil
+	}
+	return problem.Errorf(problem.HistoryMismatch, "the expected version %d comes without %s, and may be that of an event which a restore or fork has lost; "+
+		"read the key in this cluster, decide again, and pass %s=%s", expectedVersion, parameter, parameter, actual)
+}
+
+// MayRefuseVersions reports whether CheckVersion can fail, now or once the cluster is known.
+func (g HistoryGuard) MayRefuseVersions() bool {
+	actual := g.FindClusterID()
+	_, isRestored := actual.GetRestoreOffset()
+	return g.GetClusterID != nil && !g.AllowsUnpinnedReads && (isRestored || actual.IsZero())
+}

@@ -18,7 +18,7 @@ func ExportEvents(events []event.Event) []client.Event {
 // ImportRecord returns record as the internal type.
 func ImportRecord(record *client.Record) *event.Record {
 	return &event.Record{Event: event.Event(record.Event), Offset: record.Offset, RequestID: record.RequestID,
-		Timestamp: record.Timestamp, Writer: record.Writer, AppendPosition: record.AppendPosition}
+		Timestamp: record.Timestamp, Writer: record.Writer, AppendPosition: record.AppendPosition, MovesCursor: record.MovesCursor}
 }
 
 // ImportMembers returns members as the internal type, without a copy.

@@ -113,7 +113,7 @@ func (c *Checker) RecordAppend(index event.Index, eventCount int) {
 	}
 	if move := c.accepted.move; move.Name != "" {
 		c.addChange(subject{key: logstate.CursorPrefix + move.Name}, change{index: index, value: uint64(move.To)})
-		c.batchChanges.AddCursorMove(move)
+		c.batchChanges.AddCursorMove(move, event.Offset(eventCount))
 	}
 }
 
