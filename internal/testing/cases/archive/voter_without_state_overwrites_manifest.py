@@ -35,13 +35,14 @@ def check_recovery():
     wait_until(lambda: read_manifest().get("checkpoint", {}).get("end_offset") == KEY_COUNT + LARGE_EVENT_COUNT, "a checkpoint after the trim")
     wait_until(lambda: all(peer.get_status().get("archive", {}).get("local_start_offset") and list(peer.data_directory.glob("versions-" + "?" * 16))
                            for peer in cluster.voters), "files of key versions, and the removal of the first segments")
+    cluster_id = cluster.get_id()
     for path in [] if IS_CONTROL else [path for peer in cluster.voters for path in peer.data_directory.glob("versions-" + "?" * 16)]:
         with open(path, "r+b") as file:
             file.write(os.urandom(8))
     wait_until(lambda: IS_CONTROL or any("rebuilding the replicated state" in peer.log_path.read_text() for peer in cluster.voters), "the damage to be found")
 
     def has_version():
-        return voter.send_request("/v1/events?topic=payments&key=P-0&expected_version=1", b"refunded", {"Idempotency-Key": "refund"})[0] in (200, 201)
+        return voter.send_request(f"/v1/events?topic=payments&key=P-0&expected_version=1&cluster_id={cluster_id}", b"refunded", {"Idempotency-Key": "refund"})[0] in (200, 201)
     expect(poll_until(has_version, SETUP_TIMEOUT_SECONDS), f"no append is stored, and the manifest has the checkpoint {read_manifest().get('checkpoint')}")
     expect(not (paths := list(Path("archive", cluster.get_id()).glob("objects/*/000000001-*"))), f"a voter started a second catalog: {paths}")
     expect(poll_until(lambda: not list_warnings(cluster.voters), SETUP_TIMEOUT_SECONDS), f"the voters warn: {list_warnings(cluster.voters)}")
