@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/quorlog/quorlog/client"
@@ -19,7 +20,7 @@ var errAppendsOmitted = errors.New("the import is finished, and a repeat would o
 type importDestination struct {
 	// readVersion returns 0 for a new key. It must be safe for concurrent use.
 	readVersion func(topic string, key []byte) (uint64, error)
-	// readAppend returns the stored events of requestID, or none.
+	// readAppend returns the stored events of requestID, or none. It must be safe for concurrent use.
 	readAppend func(requestID string) ([]client.Record, error)
 	// checkVersion refuses an expected version that may belong to another history.
 	checkVersion func(expectedVersion uint64) error
@@ -70,8 +71,31 @@ func (m *conditionMapper) startLookup(versioned *event.Event) *keyMapping {
 	return mapping
 }
 
+// storedAppendLookup returns the result of readAppend.
+type storedAppendLookup func() ([]client.Record, error)
+
+// startLookups starts in the background what mapAppend will need for record. The result is nil unless it is for the record's append.
+func (m *conditionMapper) startLookups(record *event.Record) storedAppendLookup {
+	awaitVersion := func() (uint64, error) { return 0, nil }
+	if record.Version > 0 {
+		awaitVersion = m.startLookup(&record.Event).awaitVersion
+	}
+	requestID, isOmissible := record.RequestID, record.MovesCursor && m.omitsCursorMoves
+	if record.Version == 0 && !isOmissible || record.AppendPosition.Index > 0 || strings.HasPrefix(requestID, event.KafkaIDPrefix) {
+		return nil
+	}
+	awaitStored := sync.OnceValues(func() ([]client.Record, error) { return m.readAppend(requestID) })
+	go func() {
+		if version, err := awaitVersion(); version > 0 || err != nil || isOmissible {
+			_, _ = awaitStored() // mapAppend gets the same result.
+		}
+	}()
+	return awaitStored
+}
+
 // mapAppend gives events their versions in the destination, or reports that the append is omitted. Calls follow the order of the input.
-func (m *conditionMapper) mapAppend(lineNumber int, requestID string, events []event.Event, movesCursor bool) (isOmitted bool, err error) {
+// awaitStored may be nil.
+func (m *conditionMapper) mapAppend(lineNumber int, requestID string, events []event.Event, movesCursor bool, awaitStored storedAppendLookup) (isOmitted bool, err error) {
 	var reason string
 	if movesCursor && m.omitsCursorMoves {
 		reason = "it moved a cursor, which an import does not, so its worker processes that input again in this cluster"
@@ -94,7 +118,10 @@ func (m *conditionMapper) mapAppend(lineNumber int, requestID string, events []e
 	}
 	var stored []client.Record
 	if needsLookup {
-		if stored, err = m.readAppend(requestID); err != nil {
+		if awaitStored == nil {
+			awaitStored = func() ([]client.Record, error) { return m.readAppend(requestID) }
+		}
+		if stored, err = awaitStored(); err != nil {
 			return false, fmt.Errorf("look up request ID %q: %w", requestID, err)
 		} else if m.omitsCursorMoves && hasOtherContent(stored, events) {
 			// A writer has decided again, or derives its request IDs from offsets, which a restored cluster reuses.

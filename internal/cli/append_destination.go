@@ -72,7 +72,11 @@ func readAppend(ctx context.Context, cluster *client.Client, requestID string) (
 	for err == nil && len(stored) < receipt.Count {
 		var page client.Page
 		page, err = cluster.Read(ctx, client.ReadRequest{From: receipt.Offset + client.Offset(len(stored)), Limit: receipt.Count - len(stored), Consistency: client.ConsistencyLeader})
-		if stored = append(stored, page.Records...); errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrTrimmed) || err == nil && len(page.Records) == 0 {
+		for _, record := range page.Records {
+			record.Event = client.Event(cloneEvent(event.Event(record.Event))) // The page holds whole batches.
+			stored = append(stored, record)
+		}
+		if errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrTrimmed) || err == nil && len(page.Records) == 0 {
 			return make([]client.Record, receipt.Count), nil
 		}
 	}

@@ -43,6 +43,7 @@ type recordImporter struct {
 	// expectedCount is 0 unless a line has stated the append's number of events.
 	expectedCount int
 	movesCursor   bool
+	awaitStored   storedAppendLookup
 }
 
 const (
@@ -58,6 +59,7 @@ type importedLine struct {
 	record      event.Record
 	hasOffset   bool
 	awaitCopyID func() (string, error)
+	awaitStored storedAppendLookup
 }
 
 // importRecords drops the last append before an error, because the failed line may be part of it.
@@ -110,8 +112,8 @@ func (i *recordImporter) decodeLine(text []byte) (line importedLine, err error) 
 	if line.hasOffset && record.Offset < i.minOffset {
 		return line, newTrimmedOffsetError(record.Offset, i.minOffset)
 	}
-	if record.Version > 0 && i.conditions != nil {
-		i.conditions.startLookup(&record.Event)
+	if i.conditions != nil {
+		line.awaitStored = i.conditions.startLookups(&record)
 	}
 	if batchName, isReserved := strings.CutPrefix(record.RequestID, event.KafkaIDPrefix); !isReserved {
 		i.kafkaIDs.recordCopy(record.RequestID)
@@ -160,7 +162,7 @@ func (i *recordImporter) addLine(line importedLine) (err error) {
 		if err := i.sendAppend(); err != nil {
 			return err
 		}
-		i.requestID, i.lineNumber, i.movesCursor = record.RequestID, lineNumber, record.MovesCursor
+		i.requestID, i.lineNumber, i.movesCursor, i.awaitStored = record.RequestID, lineNumber, record.MovesCursor, line.awaitStored
 	} else if record.Offset != i.lastOffset+1 {
 		return newPartialAppendError(lineNumber, i.requestID, fmt.Sprintf("between the offsets %d and %d", i.lastOffset, record.Offset))
 	}
@@ -189,7 +191,7 @@ func (i *recordImporter) sendAppend() error {
 		return nil
 	}
 	if i.conditions != nil {
-		if isOmitted, err := i.conditions.mapAppend(i.lineNumber, i.requestID, events, i.movesCursor); isOmitted || err != nil {
+		if isOmitted, err := i.conditions.mapAppend(i.lineNumber, i.requestID, events, i.movesCursor, i.awaitStored); isOmitted || err != nil {
 			return addLineNumber(i.lineNumber, err)
 		}
 	}
