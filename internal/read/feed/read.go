@@ -32,13 +32,31 @@ func (l *Log) Read(ctx context.Context, request service.ReadRequest) (service.Pa
 	if err == nil && !request.Since.IsZero() {
 		from, logPosition, err = read.resolveTimestamp(ctx, logPosition)
 	}
-	if err == nil {
-		err = l.checkReadStart(ctx, from)
-	}
 	if err != nil {
 		return service.Page{}, err
 	}
-	page := service.Page{From: from, NextOffset: from, EndOffset: logPosition.EndOffset, EndTimestamp: logPosition.Timestamp, IsLeaderRead: read.IsLeaderRead}
+	for {
+		page, err := read.readPage(ctx, request, from, logPosition)
+		// A read by timestamp begins at the start of the log, also if this member has only now learned of that start.
+		startOffset, isTrimmed := service.GetStartOffset(err)
+		if !isTrimmed || request.Since.IsZero() || startOffset <= from {
+			return page, err
+		}
+		from, read.Start = startOffset, feedplan.AtOffset(startOffset)
+		if logPosition, err = read.awaitAnswer(ctx); err != nil {
+			return service.Page{}, err
+		}
+	}
+}
+
+// readPage takes a result of awaitAnswer.
+func (r *pendingRead) readPage(ctx context.Context, request service.ReadRequest, from event.Offset, logPosition event.LogPosition) (service.Page, error) {
+	l := r.log
+	err := l.checkReadStart(ctx, from)
+	if err != nil {
+		return service.Page{}, err
+	}
+	page := service.Page{From: from, NextOffset: from, EndOffset: logPosition.EndOffset, EndTimestamp: logPosition.Timestamp, IsLeaderRead: r.IsLeaderRead}
 	if from < logPosition.EndOffset && !request.OmitsEvents {
 		if page.Batches, page.NextOffset, err = l.pages.readPage(ctx, from, request.Limit, logPosition); err != nil {
 			return service.Page{}, l.convertReadError(err)

@@ -117,7 +117,8 @@ func (r untilReader) truncateOmittedRange(ctx context.Context, page service.Page
 	}
 	request.From, request.Since, request.OmitsEvents = 0, r.until, true
 	first, err := r.log.Read(ctx, request)
-	page.NextOffset, page.IsUntilReached = max(first.From, page.From), true
+	// The search returns the start of the log if a trim has overtaken the page.
+	page.NextOffset, page.IsUntilReached = min(max(first.From, page.From), page.NextOffset), true
 	return page, err
 }
 
