@@ -12,6 +12,7 @@ From level 5, one rule decides: **a reader loses events if and only if its parti
   A partition without a later event needs no search.
 - The state keeps each partition's four longest gaps of 16,384 events or more. A trim inside one needs no search either. Otherwise one sparse partition would make every trim of a retention read all that it removes.
 - A trim sets a flag in the cursors that it passes. The flag shares the value's version byte, so no quota can refuse it, and any save clears it.
+  Its absence therefore proves nothing. OffsetFetch raises only a cursor with another flag, which a write of 0 outside the Kafka API sets (bugs 3224 and 3225).
 - A group's missing cursors are derived from its other cursors and its subscriptions. Only the proposer reads subscriptions, because they are compressed, and a group that joins during the trim might as well have joined after it.
 
 ## Options
@@ -21,7 +22,7 @@ From level 5, one rule decides: **a reader loses events if and only if its parti
 | Each batch links to its partitions' previous events | It adds work to every append, and says nothing about existing batches. |
 | The state keeps only the gaps between a partition's events | It is unbounded, or inexact for the short gaps that a search finds at once. |
 | A search without a time limit | A trim of years would read years of the archive, and could not pass a lost object or free a disk during an outage of the archive. |
-| Running groups without any commit also stop a retention | The manual advises exactly such groups for random IDs. They would end the retention for as long as they run. |
+| Running groups with a random ID and no commit also stop a retention | The manual advises such groups, and each start would need an admin to name the new ID. Other groups without a commit do stop it (bug 3440). |
 
 ## What remains
 

@@ -12,7 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // cursorClamper converts the cursors of one OffsetFetch, with one call to the leader for the ends of all its topics.
@@ -52,7 +51,7 @@ func (c cursorClamper) submitIdleCursors(grant *auth.Grant, topicName string, cu
 
 // clampCursor returns an offset from the partition's earliest to its latest, from which the same records follow as from stored.
 // sarama silently replaces any other offset with its default. Such a cursor comes from another API.
-// One that a trim has passed stays below the earliest, so that its consumer learns of the loss. Below feature level 5, that may be any.
+// One below a trim's start stays there unless it is rewound, so that its consumer learns of the loss.
 func (c cursorClamper) clampCursor(ctx context.Context, topicName string, index int32, stored service.Cursor) (event.Offset, error) {
 	topics, err := c.findTopics()
 	ends, nextOffset := topics[topicName], stored.NextOffset
@@ -60,7 +59,7 @@ func (c cursorClamper) clampCursor(ctx context.Context, topicName string, index 
 		return nextOffset, err
 	}
 	known := ends.getKnownEnd(event.Partition(index))
-	if !stored.IsPassed && c.Store.GetFeatureLevel() >= wire.FeatureLevel5 {
+	if stored.IsRewound {
 		nextOffset = max(nextOffset, ends.getStartOffset(event.Partition(index)))
 	}
 	if nextOffset <= known.offset {

@@ -95,6 +95,7 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 func (c *connection) convertCommit(ctx context.Context, received *request, filter *partitionFilter, groupName, topicName string,
 	committed kmsg.OffsetCommitRequestTopicPartition) (change cursorChange) {
 	change.Name, change.NextOffset = kafkastate.FormatCursorName(groupName, topicName, committed.Partition), event.Offset(committed.Offset)
+	change.IsKafkaCommit = true
 	selected, err := filter.admitPartition(ctx, topicName, committed.Partition)
 	switch {
 	case err != nil:

@@ -22,8 +22,11 @@ type Cursor struct {
 	KafkaMetadata string `json:"-"`
 	// IsPassed means that a trim which named the cursor has removed events that it had not read, and that it has not been saved since.
 	IsPassed bool `json:"-"`
-	// IsMovedByAppend means that an append's event.CursorMove has set NextOffset. Both fields need feature level 5.
+	// IsMovedByAppend means that an append's event.CursorMove has set NextOffset.
 	IsMovedByAppend bool `json:"-"`
+	// IsRewound means that an API other than Kafka's has set NextOffset to 0, and that no trim has passed the cursor since.
+	// Only such a cursor is known to have lost nothing below the start of its partition. These three fields need feature level 5.
+	IsRewound bool `json:"-"`
 }
 
 // CursorStatus is a Cursor with the number of events from it to the end of the log, or to that of its Kafka partition.
@@ -54,6 +57,8 @@ type CursorWrite struct {
 	Fence event.StateCondition
 	// RemovesKafkaOffset sets HasNoKafkaOffset in an existing cursor, and ignores NextOffset. It needs feature level 3. Clients cannot set it.
 	RemovesKafkaOffset bool
+	// IsKafkaCommit means that NextOffset is a consumer's position, so 0 does not set IsRewound. Clients cannot set it.
+	IsKafkaCommit bool
 	// KafkaMetadata is stored with NextOffset. It needs feature level 4 unless it is empty. Clients cannot set it.
 	KafkaMetadata string
 	// ListGroup, unless nil, returns the cursors of the Kafka group, so that the writes of one commit share that list. Clients cannot set it.

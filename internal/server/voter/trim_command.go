@@ -22,7 +22,7 @@ func (t *tieredLog) TrimLog(ctx context.Context, request service.TrimRequest, ti
 	return t.trimLog(ctx, request, ticket, true)
 }
 
-// trimLog takes false for a retention, which a running Kafka group without any commit would stop for ever: it may keep its position elsewhere.
+// trimLog takes false for a retention, which Kafka groups with random IDs would stop for ever: they need not commit, and each start has a new name.
 func (t *tieredLog) trimLog(ctx context.Context, request service.TrimRequest, ticket event.IdempotencyToken, protectsAllGroups bool) (service.TrimResult, error) {
 	if err := t.validateTrim(ctx, request); err != nil {
 		return service.TrimResult{}, err

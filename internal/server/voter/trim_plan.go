@@ -35,10 +35,11 @@ func (t *tieredLog) planTrim(ctx context.Context, request service.TrimRequest, p
 	if err := t.inspectState(ctx, commit, func(machine *logstate.Machine) { previousOffset = machine.GetTrim().Last.EndOffset }); err != nil {
 		return record, result, err
 	}
-	subscriptions, err := t.listSubscriptions(ctx, commit, protectsAllGroups)
+	subscriptions, passedGroups, err := t.listSubscriptions(ctx, commit, protectsAllGroups)
 	if err != nil {
 		return record, result, err
 	}
+	request.PassCursors = slices.Compact(slices.Sorted(slices.Values(append(passedGroups, request.PassCursors...))))
 	isNamed := func(cursor service.PassedCursor) bool {
 		return logstate.IsCursorNamed(cursor.Name, request.PassCursors)
 	}
@@ -90,29 +91,36 @@ func (t *tieredLog) completeTrimRecord(ctx context.Context, commit event.LogPosi
 	return record, passed, err
 }
 
-// listSubscriptions returns the topics of the running Kafka groups: of all, or only of those that have committed an offset.
-func (t *tieredLog) listSubscriptions(ctx context.Context, commit event.LogPosition, includesAllGroups bool) (subscriptions []logstate.Subscription, _ error) {
+// listSubscriptions returns the topics of the running Kafka groups. Unless includesAllGroups, it omits those with a generated ID and no offset.
+// passedGroups have no offset, and the previous trim has named them. They have no cursor to mark as passed, so each trim repeats their names.
+func (t *tieredLog) listSubscriptions(ctx context.Context, commit event.LogPosition, includesAllGroups bool,
+) (subscriptions []logstate.Subscription, passedGroups []string, _ error) {
 	var entries []service.StateEntry
 	var hasOffsets map[string]bool
+	var previous logstate.TrimRecord
 	if err := t.inspectState(ctx, commit, func(machine *logstate.Machine) {
-		entries, hasOffsets = machine.List(logstate.KafkaGroupPrefix), machine.ListGroupsWithOffsets()
+		entries, hasOffsets, previous = machine.List(logstate.KafkaGroupPrefix), machine.ListGroupsWithOffsets(), machine.GetTrimRecord()
 	}); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, entry := range entries {
 		group := strings.TrimPrefix(entry.Key, logstate.KafkaGroupPrefix)
-		if !includesAllGroups && !hasOffsets[group] {
+		switch {
+		case hasOffsets[group]:
+		case slices.Contains(previous.NamedCursors, group):
+			passedGroups = append(passedGroups, group)
+		case !includesAllGroups && logstate.GetCursorPattern(group) != group:
 			continue
 		}
 		topics, err := kafkagroup.ListSubscribedTopics(entry)
 		if err != nil {
-			return nil, fmt.Errorf("read the subscriptions of the Kafka group %q: %w", group, err)
+			return nil, nil, fmt.Errorf("read the subscriptions of the Kafka group %q: %w", group, err)
 		}
 		for _, topic := range topics {
 			subscriptions = append(subscriptions, logstate.Subscription{Group: group, Topic: topic})
 		}
 	}
-	return subscriptions, nil
+	return subscriptions, passedGroups, nil
 }
 
 // inspectState calls inspect once this voter's state covers commit.

@@ -122,6 +122,7 @@ func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (writ
 // stale if the cursor changes after the check, and its one condition stays free for the caller.
 func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (written service.Cursor, err error) {
 	written = service.Cursor{Name: write.Name, NextOffset: write.NextOffset, KafkaMetadata: write.KafkaMetadata}
+	written.IsRewound = write.NextOffset == 0 && !write.IsKafkaCommit && s.GetFeatureLevel() >= wire.FeatureLevel5
 	if written.Owner, err = s.authorizeWrite(ctx, write); err != nil {
 		return written, err
 	}
@@ -138,6 +139,7 @@ func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (
 		written.HasNoKafkaOffset = write.RemovesKafkaOffset || current.HasNoKafkaOffset && isOwnerChange
 		if isOwnerChange && !write.RemovesKafkaOffset {
 			written.KafkaMetadata, written.IsPassed, written.IsMovedByAppend = current.KafkaMetadata, current.IsPassed, current.IsMovedByAppend
+			written.IsRewound = current.IsRewound
 		}
 	}
 	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence}

@@ -12,6 +12,7 @@ import (
 func encodeValue(stored service.Cursor) []byte {
 	value := logstate.CursorValue{
 		NextOffset: stored.NextOffset, Owner: stored.Owner, HasNoKafkaOffset: stored.HasNoKafkaOffset, IsPassed: stored.IsPassed, IsMovedByAppend: stored.IsMovedByAppend,
+		IsRewound: stored.IsRewound,
 	}
 	return logstate.Attach(value.Encode(), []byte(stored.KafkaMetadata))
 }
@@ -25,6 +26,6 @@ func decodeCursor(entry service.StateEntry) (service.Cursor, error) {
 	}
 	return service.Cursor{
 		Name: name, NextOffset: value.NextOffset, Version: entry.Version, Owner: value.Owner, HasNoKafkaOffset: value.HasNoKafkaOffset, KafkaMetadata: string(attachment),
-		IsPassed: value.IsPassed, IsMovedByAppend: value.IsMovedByAppend,
+		IsPassed: value.IsPassed, IsMovedByAppend: value.IsMovedByAppend, IsRewound: value.IsRewound,
 	}, nil
 }

@@ -17,6 +17,7 @@ const (
 const (
 	passedFlag        = 0x10
 	movedByAppendFlag = 0x20
+	rewoundFlag       = 0x40
 )
 
 // CursorValue has the fields of service.Cursor that the value of a key under CursorPrefix holds, without its attachment.
@@ -26,6 +27,7 @@ type CursorValue struct {
 	HasNoKafkaOffset bool
 	IsPassed         bool
 	IsMovedByAppend  bool
+	IsRewound        bool
 }
 
 // Encode returns:
@@ -47,6 +49,9 @@ func (v CursorValue) Encode() []byte {
 	if v.IsMovedByAppend {
 		encoder.Buffer[0] |= movedByAppendFlag
 	}
+	if v.IsRewound {
+		encoder.Buffer[0] |= rewoundFlag
+	}
 	return encoder.Buffer
 }
 
@@ -54,11 +59,13 @@ func (v CursorValue) Encode() []byte {
 func DecodeCursorValue(value []byte) (CursorValue, error) {
 	decoder := wire.NewDecoder(value)
 	header := decoder.ReadUint8()
-	version := header &^ (passedFlag | movedByAppendFlag)
+	version := header &^ (passedFlag | movedByAppendFlag | rewoundFlag)
 	if version != unownedValueVersion && version != ownedValueVersion {
 		decoder.CheckVersion("cursor", uint32(version), resetValueVersion)
 	}
-	decoded := CursorValue{NextOffset: event.Offset(decoder.ReadUvarint()), IsPassed: header&passedFlag != 0, IsMovedByAppend: header&movedByAppendFlag != 0}
+	decoded := CursorValue{
+		NextOffset: event.Offset(decoder.ReadUvarint()), IsPassed: header&passedFlag != 0, IsMovedByAppend: header&movedByAppendFlag != 0, IsRewound: header&rewoundFlag != 0,
+	}
 	switch version {
 	case resetValueVersion:
 		decoded.Owner, decoded.HasNoKafkaOffset = decoder.ReadString(), true

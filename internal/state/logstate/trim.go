@@ -32,6 +32,12 @@ func FindTrim(entries ...service.StateEntry) Trim {
 // GetTrim returns the latest trim.
 func (m *Machine) GetTrim() Trim { return m.trim }
 
+// GetTrimRecord returns the record of the latest trim, or zero.
+func (m *Machine) GetTrimRecord() TrimRecord {
+	record, _ := DecodeTrimRecord(m.entries[TrimKey].Value) // permitsTrim has decoded it.
+	return record
+}
+
 // GetTrim is Machine.GetTrim. It does not block.
 func (r *Replica) GetTrim() Trim { return *r.trim.Load() }
 
@@ -58,7 +64,7 @@ func (m *Machine) permitsTrim(value []byte) bool {
 
 // applyTrim follows a write of TrimKey.
 func (m *Machine) applyTrim() {
-	record, _ := DecodeTrimRecord(m.entries[TrimKey].Value) // permitsTrim has decoded it.
+	record := m.GetTrimRecord()
 	hasLevel5 := m.featureLevel >= wire.FeatureLevel5
 	if hasLevel5 {
 		m.markPassedCursors(m.ListPassedCursors(record))

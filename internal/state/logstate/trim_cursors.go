@@ -117,7 +117,7 @@ func (m *Machine) markPassedCursors(passed []service.PassedCursor) {
 			value = CursorValue{NextOffset: cursor.NextOffset, Owner: owner, HasNoKafkaOffset: true}
 		}
 		_, attachment := Detach(entry.Value)
-		value.IsPassed = true
+		value.IsPassed, value.IsRewound = true, false
 		entry.Value = Attach(value.Encode(), attachment)
 		m.storeEntry(entry, !exists)
 	}
@@ -125,7 +125,7 @@ func (m *Machine) markPassedCursors(passed []service.PassedCursor) {
 
 // markCursorsOfLevel4Trim follows the rise to feature level 5. Level 4 has kept only the names of its last trim, so every other cursor is protected.
 func (m *Machine) markCursorsOfLevel4Trim() {
-	record, _ := DecodeTrimRecord(m.entries[TrimKey].Value) // Without a trim it has no names.
+	record := m.GetTrimRecord()
 	var passed []service.PassedCursor
 	for name, value := range m.iterateCursors {
 		if m.entries[CursorPrefix+name].Version >= m.trim.RecordIndex || !IsCursorNamed(name, record.NamedCursors) {

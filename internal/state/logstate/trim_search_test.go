@@ -231,3 +231,15 @@ func TestTrimRecordOmitsTheTopicsThatDoNotFit(t *testing.T) {
 		t.Errorf("the topics start at the offsets %d and %d, expected 1 and %d", first, omitted, topicCount)
 	}
 }
+
+func TestTrimThatPassesACursorEndsItsRewind(t *testing.T) {
+	m := newTrimModel(t)
+	m.commitDraft(event.UnencodedBatch{FeatureLevel: wire.FeatureLevel5})
+	m.appendEvents("scans", 0, 2)
+	for _, name := range []string{"group@scans:0", "group@scans:1"} {
+		m.commitRecords(nil, m.newRecord(CursorPrefix+name, CursorValue{IsRewound: true}.Encode()))
+	}
+	m.commitRecords(nil, m.newRecord(TrimKey, m.planTrim(TrimRecord{Last: m.batches[0].LogPosition(), NamedCursors: []string{"group"}}, 0).Encode()))
+	m.expectValue(CursorPrefix+"group@scans:0", CursorValue{IsPassed: true}.Encode())
+	m.expectValue(CursorPrefix+"group@scans:1", CursorValue{IsRewound: true}.Encode())
+}

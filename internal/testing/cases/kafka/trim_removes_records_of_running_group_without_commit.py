@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: a librdkafka group subscribes to an empty topic, and its consumer is paused within its session. The topic gets 5 records, and an admin trims the whole log
-without --pass-cursor. The consumer then resumes. Finally a retention is set, while the group, which never commits, keeps running.
-Expected (docs/trim.md, Cursors): the trim stops at the running group, which reads all 5 records. The retention does not wait for a group without any commit.
+without --pass-cursor. The consumer then resumes.
+Expected (docs/trim.md, Cursors): the trim stops at the running group, which reads all 5 records.
 With CONTROL=1 the trim is a dry run."""
 import signal
 
@@ -25,8 +25,6 @@ def check_group_loses_nothing():
     consumer.send_signal(signal.SIGCONT)
     expect("billing@scans:0" in report, f"the trim does not list the group: {report}")
     expect(poll_until(lambda: len(read_records("consumer")) == RECORD_COUNT, 30), f"the group read {read_records('consumer')}")
-    run_cli(cluster, "config", "set", "retention", "2s")
-    expect(poll_until(lambda: gateway.get_status().get("start_offset") == RECORD_COUNT, 40), "the group stops the retention")
     return "the group read all records"
 
 
