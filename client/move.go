@@ -7,14 +7,15 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 var (
 	pingRequest = clientproto.Request{Kind: clientproto.KindPing}
-	// leaderProbe is a request that passes through the leader and changes nothing.
-	leaderProbe = clientproto.Request{Kind: clientproto.KindFind, RequestID: "quorlog/probe"}
+	// leaderProbe is a request that passes through the leader and changes nothing. A token with a request ID prefix may still look up Kafka's.
+	leaderProbe = clientproto.Request{Kind: clientproto.KindFind, RequestID: event.KafkaIDPrefix + "probe"}
 )
 
 // watchSession makes opened move its calls to another server if its own turns out to be the slower, or is about to stop.

@@ -19,6 +19,21 @@ All spares of an account share 400 ms of its quota. A fixed spare for each flow 
 
 Amounts are time, so the leader needs no list of quotas, and both limits share one count. The count's key includes the quota, or a debt under a mistyped quota would block its replacement.
 
+## Refunds and long waits
+
+Duplicates and refusals first counted, so a resent upload could spend every attempt on its stored lines (hang-3102). These options were compared by reasoning; only the last was built.
+
+| Where a refund goes | Consequence |
+|---|---|
+| The flow's balance | The leader's debt remains for other flows, and a long run of duplicates saves all its turns for one burst. |
+| The leader | Each duplicate still waits for a turn, which takes seconds beside 40 producers. |
+| **The flow's queue, up to one turn, and otherwise the leader** | A run of duplicates takes one turn, and then one round trip for each turn's worth. |
+
+A permit covers both limits. Refunding the larger cost would let a duplicate with many events pay for a new append with many bytes, so a refund is only what both limits can return.
+It travels in a demand field that v0.4.0 ignores, and needs no feature level. The price is that a quota no longer bounds a flood of duplicates; flow control does.
+
+Reserving every turn, however distant, would keep the order (hang-3103), but callers that leave would waste any amount of the quota. So turns are reserved 3 s ahead, and later flows are queued without a charge.
+
 ## The token's format
 
 The quota first had a new version of the claims, so that a member of v0.3.0 would refuse it. A run with the released binary showed that its clients decode their own token, and refused it too.

@@ -64,6 +64,8 @@ type linePipeline struct {
 	collectedCount int
 	// throttledSince is the time of the first resend for the quota since a line has passed it, or zero.
 	throttledSince time.Time
+	// quota is nil until a line has one. It is then the token's, with the upload's SenderID.
+	quota *event.TokenQuota
 
 	window      []pendingLine
 	windowBytes int
@@ -151,6 +153,11 @@ func (p *linePipeline) startLine(request event.Append, hasDependent bool) pendin
 	} else {
 		p.position = chain.Position{ChainID: chain.NewID()}
 	}
+	if request.Quota != nil && p.quota == nil {
+		p.quota = new(*request.Quota)
+		p.quota.SenderID = chain.NewID()
+	}
+	chained.Quota = p.quota
 	p.lastAbsentID, p.position.SkipsConflict = "", !hasDependent
 	pending := startAppend(p.backend.Appender, p.caller.identify(chained), p.position, time.Now().Add(p.timeout))
 	p.last = pendingLine{pendingAppend: pending, request: request, hasDependent: hasDependent, isSuccessor: isSuccessor}

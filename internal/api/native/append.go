@@ -58,7 +58,11 @@ func (c *connection) collectAppend(frame transport.Frame) {
 	if err == nil {
 		err = c.conn.Grant().AuthorizeAppend(&request.Append)
 	}
+	if err == nil {
+		err = c.checkChainGap(request.ChainPosition)
+	}
 	if err != nil {
+		c.recordChainGap(request.ChainPosition)
 		c.submitAppends()
 		c.sendError(request.ID, err, problem.InvalidRequest)
 		return

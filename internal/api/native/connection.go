@@ -10,6 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
@@ -23,6 +24,8 @@ type connection struct {
 	queries *queryRunner
 	// collected is nil unless appends await submitAppends. Only the receiving goroutine uses it.
 	collected *appendGroup
+	// chainGaps is nil until an append of a chain is refused here. Only the receiving goroutine uses it.
+	chainGaps *chain.Table[*chain.Gap]
 	// These four belong to the receiving goroutine. bufferedFrameCount counts the consecutive frames
 	// that had another behind them.
 	delayMeter         queueDelayMeter

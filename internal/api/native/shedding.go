@@ -58,6 +58,7 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 	if delay <= header.Timeout && c.server.lateAppends.admitAppend(now) {
 		return false
 	}
+	c.recordChainGap(header.PeekChainPosition())
 	c.submitAppends()
 	c.server.backend.Resources.CPURefusalCount.Add(1)
 	encoder := wire.Encoder{Buffer: c.idBuffer[:0]}

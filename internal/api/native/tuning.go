@@ -36,3 +36,6 @@ const (
 	// causes the delay, such as TLS handshakes or another process, and refusals would not shorten it.
 	lateAppendsPerSecond = 500
 )
+
+// retainedChainGapCount producers of one connection can have a refused append. The successors of further ones may wait until their deadlines.
+const retainedChainGapCount = 1024

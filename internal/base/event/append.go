@@ -226,6 +226,15 @@ func DecodeAppend(decoder *wire.Decoder) (Append, error) {
 	return request, nil
 }
 
+// SkipAppend consumes what DecodeAppend would, without allocating or validating.
+func SkipAppend(decoder *wire.Decoder) {
+	decoder.ReadBytes()
+	decoder.ReadBytes()
+	decoder.ReadCount()
+	decoder.ReadBytes()
+	decoder.ReadUvarint()
+}
+
 // Validate returns a *problem.Error unless the append is well formed and within all limits.
 // It accepts a reserved request ID, and allocates nothing.
 func (a Append) Validate() error {

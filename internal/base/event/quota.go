@@ -19,4 +19,6 @@ type TokenQuota struct {
 	Quota
 	// CheckToken follows a wait for the quota. It fails if the token may have ended meanwhile, and never blocks.
 	CheckToken func() error
+	// SenderID, unless 0, lets a client keep its turn although it starts a new chain after each refusal.
+	SenderID uint64
 }

@@ -213,6 +213,19 @@ type AppendHeader struct {
 	ID       CorrelationID
 	Timeout  time.Duration
 	SendTime clock.Instant
+	// body is the rest of the frame.
+	body []byte
+}
+
+// PeekChainPosition returns the zero Position if the frame is malformed.
+func (h *AppendHeader) PeekChainPosition() chain.Position {
+	decoder := wire.NewDecoder(h.body)
+	event.SkipAppend(decoder)
+	decodeConditions(decoder)
+	if position := chain.DecodePosition(decoder); decoder.Err() == nil {
+		return position
+	}
+	return chain.Position{}
 }
 
 // PeekAppend returns false unless frame is an append with a send time.
@@ -222,6 +235,7 @@ func PeekAppend(frame transport.Frame) (header AppendHeader, hasSendTime bool) {
 	}
 	decoder := wire.NewDecoder(frame.Payload)
 	header = AppendHeader{ID: CorrelationID(decoder.ReadUvarint()), Timeout: decodeTimeout(decoder), SendTime: decodeSendTime(decoder)}
+	header.body = decoder.GetRemaining()
 	return header, decoder.Err() == nil && header.SendTime != 0
 }
 

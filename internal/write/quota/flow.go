@@ -20,8 +20,10 @@ type Request struct {
 	// HeldBytes is the memory that the request takes while it is queued.
 	HeldBytes int
 	Deadline  clock.Instant
-	// Position is zero, or has SenderID as its ChainID.
+	// Position is zero if SenderID is. A sender has one chain at a time.
 	Position chain.Position
+	// CheckToken, unless nil, refuses the request if it fails at the end of a wait.
+	CheckToken func() error
 }
 
 // amounts has one element for each limit of a quota.
@@ -48,6 +50,8 @@ type entry[Value any] struct {
 	heldBytes int
 	position  chain.Position
 	expiresAt clock.Instant
+	// checkToken may be nil.
+	checkToken func() error
 }
 
 // flow is the appends of one account that share a queue and a balance in a member.
@@ -55,6 +59,8 @@ type flow[Value any] struct {
 	flowKey
 	id    uint64
 	queue []entry[Value]
+	// queuedCost is the sum of the costs in queue.
+	queuedCost amounts
 	// firstExpiresAt is at most the expiresAt of each entry.
 	firstExpiresAt clock.Instant
 	// balance grows by each permit for both limits, and is lost at balanceExpiresAt unless appends are queued.
@@ -67,8 +73,13 @@ type flow[Value any] struct {
 	usedAmount, refillLevel time.Duration
 	// isThrottled is true if the last permit had a delay.
 	isActive, isAsking, isThrottled bool
-	// gapEnd, unless 0, is 1 more than the sequence of the chain's first append that was refused here and has not returned.
-	gapEnd uint64
+	gap                             chain.Gap
+	// forfeited is what the balance has recently lost to maxBalanceDifference. A refund needs it.
+	forfeited amounts
+	// hasKeptRefund is true once the queue has used a refund. owedAmount then counts further permits, for which later
+	// refunds go to the leader. A long run of duplicates would otherwise save all its turns for one burst.
+	hasKeptRefund bool
+	owedAmount    time.Duration
 	// refusalDetail is empty until the first refusal.
 	refusalDetail string
 }
@@ -86,6 +97,9 @@ func (f *flow[Value]) spendBalance(cost amounts) bool {
 	}
 	events, bytes := f.balance[0]-cost[0], f.balance[1]-cost[1]
 	f.balance = amounts{min(events, bytes+maxBalanceDifference), min(bytes, events+maxBalanceDifference)}
+	for i, unlimited := range (amounts{events, bytes}) {
+		f.forfeited[i] = max(f.forfeited[i], min(f.forfeited[i], spareLifetime)+unlimited-f.balance[i])
+	}
 	f.usedAmount = min(f.usedAmount+max(cost[0], cost[1]), maxSpareAmount)
 	return true
 }
@@ -110,23 +124,6 @@ func (f *flow[Value]) takeDemand() Demand {
 	}
 	f.isAsking, f.usedAmount, f.refillLevel = true, 0, 0
 	return demand
-}
-
-// followsGap reports whether an append must be refused because a predecessor was. The leader would hold it until its deadline.
-func (f *flow[Value]) followsGap(position chain.Position) bool {
-	if position.Sequence < f.gapEnd-1 && f.gapEnd > 0 {
-		return false
-	}
-	if position.Sequence < f.gapEnd || position.SettledCount >= f.gapEnd {
-		f.gapEnd = 0
-	}
-	return f.gapEnd > 0
-}
-
-func (f *flow[Value]) recordGap(position chain.Position) {
-	if !position.IsZero() && (f.gapEnd == 0 || position.Sequence < f.gapEnd) {
-		f.gapEnd = position.Sequence + 1
-	}
 }
 
 // describeRefusal returns unthrottled unless the leader has delayed the flow.

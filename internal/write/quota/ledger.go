@@ -24,6 +24,7 @@ type accountState struct {
 	// turnAmount is the largest recent Demand.First of a waiting flow. A flow with smaller appends gets as much in its turn.
 	turnAmount    time.Duration
 	turnExpiresAt clock.Instant
+	waiters       waitQueue
 	// spareFlowIDs has the flows that asked for a spare since the last sweep, and previousFlowCount counts those before it.
 	spareFlowIDs      map[uint64]struct{}
 	previousFlowCount int
@@ -32,7 +33,8 @@ type accountState struct {
 // GrantPermit charges demand's account. It permits one append of any size unless the account is in debt.
 func (l *Ledger) GrantPermit(now clock.Instant, demand Demand) (permit Permit) {
 	a := l.findAccount(now, demand.Account)
-	a.paidUntil, a.urgentPaidUntil = max(a.paidUntil, now), max(a.urgentPaidUntil, now)
+	a.chargeAmount(demand, -demand.Refund)
+	a.paidUntil, a.urgentPaidUntil = max(a.paidUntil, now), max(min(a.urgentPaidUntil, a.paidUntil), now)
 	switch {
 	case demand.Queued == 0:
 	case demand.MayWait:
@@ -56,12 +58,15 @@ func (a *accountState) reserveTurn(now clock.Instant, demand Demand) Permit {
 	if demand.First >= a.turnAmount || now >= a.turnExpiresAt {
 		a.turnAmount, a.turnExpiresAt = demand.First, now.Add(spareLifetime)
 	}
-	if delay > maxReservationDelay {
-		jitter := time.Duration((demand.FlowID ^ uint64(now)) % uint64(demandJitter))
-		return Permit{Delay: delay - maxReservationDelay + jitter}
-	}
 	turn := max((turnDelay-delay)/2, min(a.turnAmount, burstAmount))
-	return Permit{Amount: demand.limitAmount(max(free, turn)), Delay: delay}
+	amount := demand.limitAmount(max(free, turn))
+	if excess := delay + a.waiters.getPrecedingAmount(now, demand.FlowID) - maxReservationDelay; excess > 0 {
+		delay = min(max(excess, minWaiterDelay), maxWaiterDelay)
+		a.waiters.keepFlow(demand.FlowID, amount, now.Add(delay+waiterGracePeriod))
+		return Permit{Delay: delay}
+	}
+	a.waiters.removeFlow(demand.FlowID)
+	return Permit{Amount: amount, Delay: delay}
 }
 
 func (a *accountState) grantUrgently(now clock.Instant, demand Demand) (permit Permit) {

@@ -30,6 +30,8 @@ type Demand struct {
 	MayWait bool
 	// First covers the first queued append, and Queued all of them. Spare is for appends that have not arrived.
 	First, Queued, Spare time.Duration
+	// Refund returns permits that have stored nothing. The other amounts are then 0.
+	Refund time.Duration
 }
 
 // Permit answers a Demand.
@@ -43,6 +45,8 @@ type Permit struct {
 // EncodeDemands writes:
 //
 //	(name bytes | max rate uvarint | max bytes rate uvarint | flow ID u64 | may wait bool | first, queued and spare ns uvarint)...
+//
+// Where queued is 0, first is the refund. A leader of v0.4.0 ignores it.
 func EncodeDemands(encoder *wire.Encoder, demands []Demand) {
 	for _, demand := range demands {
 		encoder.PutString(demand.Name)
@@ -50,7 +54,7 @@ func EncodeDemands(encoder *wire.Encoder, demands []Demand) {
 		encoder.PutUvarint(demand.MaxBytesRate)
 		encoder.PutUint64(demand.FlowID)
 		encoder.PutBool(demand.MayWait)
-		encodeDurations(encoder, demand.First, demand.Queued, demand.Spare)
+		encodeDurations(encoder, demand.First+demand.Refund, demand.Queued, demand.Spare)
 	}
 }
 
@@ -63,6 +67,9 @@ func DecodeDemands(encoded []byte) (demands []Demand, err error) {
 			FlowID:  decoder.ReadUint64(), MayWait: decoder.ReadBool(),
 			First: decodeDuration(decoder), Queued: decodeDuration(decoder), Spare: decodeDuration(decoder),
 		})
+		if last := &demands[len(demands)-1]; last.Queued == 0 {
+			last.First, last.Refund = 0, last.First
+		}
 	}
 	return demands, decoder.Finish()
 }

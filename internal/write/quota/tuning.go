@@ -10,10 +10,14 @@ const (
 	minRefusalDelay = 200 * time.Millisecond
 	// Waiting flows get turns that keep their delay near turnDelay.
 	turnDelay = 200 * time.Millisecond
-	// maxReservationDelay bounds the quota that is lost with callers that leave. A flow that would wait longer asks
-	// again then, up to demandJitter later, so that the nearest member does not always win.
+	// maxReservationDelay bounds the quota that is lost with callers that leave. A flow that would wait longer is
+	// queued, and asks again within maxWaiterDelay, because those before it may leave.
 	maxReservationDelay = 3 * time.Second
-	demandJitter        = 100 * time.Millisecond
+	minWaiterDelay      = 10 * time.Millisecond
+	maxWaiterDelay      = time.Second
+	// waiterGracePeriod covers the time in which a client resends appends that have neared their deadlines.
+	waiterGracePeriod        = 2 * time.Second
+	waiterCompactionInterval = 100 * time.Millisecond
 	// maxSpareAmount is shared by all flows of an account.
 	maxSpareAmount = 400 * time.Millisecond
 	// spareLifetime is how long a flow keeps an unused balance, and how long the ledger counts that flow.

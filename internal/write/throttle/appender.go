@@ -2,6 +2,7 @@
 package throttle
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -56,8 +57,10 @@ func (a *Appender) Append(request event.Append, deadline time.Time, callback ser
 
 // AppendInChain implements chain.Appender. An append of a chain waits for its turn, because a refusal would waste all later ones.
 func (a *Appender) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
-	if request.Quota == nil || a.admitAppend(&chain.Request{Append: request, Position: position, Deadline: deadline, Callback: callback}) {
+	if request.Quota == nil {
 		a.next.AppendInChain(request, position, deadline, callback)
+	} else if value := (chain.Request{Append: request, Position: position, Deadline: deadline, Callback: callback}); a.admitAppend(&value) {
+		a.next.AppendInChain(request, position, deadline, value.Callback)
 	}
 }
 
@@ -90,11 +93,34 @@ func (a *Appender) AcquireQuota(use service.QuotaUse, deadline time.Time, callba
 }
 
 func (a *Appender) admitAppend(value *chain.Request) bool {
+	isAdmitted := a.admitRequest(describeAppend(value), value)
+	if isAdmitted {
+		a.addRefundCallback(value)
+	}
+	return isAdmitted
+}
+
+// addRefundCallback makes an admitted append use no quota if it turns out to store nothing.
+func (a *Appender) addRefundCallback(value *chain.Request) {
+	request, callback := describeAppend(value), value.Callback
+	value.Callback = func(receipt event.Receipt, err error) {
+		if err == nil && receipt.Duplicate || err != nil && problem.Convert(err, problem.OutcomeUnknown).Code != problem.OutcomeUnknown {
+			a.mutex.Lock()
+			a.gate.Refund(clock.Now(), request)
+			a.mutex.Unlock()
+			a.changed.Notify()
+		}
+		callback(receipt, err)
+	}
+}
+
+func describeAppend(value *chain.Request) *quota.Request {
 	request := &value.Append
-	return a.admitRequest(&quota.Request{
-		Account: quota.Account{Name: request.Writer, Quota: request.Quota.Quota}, SenderID: value.Position.ChainID, Position: value.Position,
+	return &quota.Request{
+		Account: quota.Account{Name: request.Writer, Quota: request.Quota.Quota}, SenderID: cmp.Or(request.Quota.SenderID, value.Position.ChainID),
+		Position: value.Position, CheckToken: request.Quota.CheckToken,
 		EventCount: request.EventCount, ByteCount: len(request.Payload), HeldBytes: block.GetCost(request), Deadline: clock.FromTime(value.Deadline),
-	}, value)
+	}
 }
 
 // admitRequest returns false if it has refused or queued value.
@@ -163,16 +189,13 @@ func (a *Appender) Run(ctx context.Context) {
 func (a *Appender) deliverResults(results []quota.Result[chain.Request]) {
 	var admitted []chain.Request
 	for i := range results {
-		result := &results[i]
-		if limit := result.Value.Append.Quota; result.Err == nil && limit != nil {
-			result.Err = limit.CheckToken()
-		}
-		switch {
+		switch result := &results[i]; {
 		case result.Err != nil:
 			a.refuseRequest(&result.Value, result.Err)
 		case result.Value.Append.Quota == nil:
 			result.Value.Callback(event.Receipt{}, nil)
 		default:
+			a.addRefundCallback(&result.Value)
 			admitted = append(admitted, result.Value)
 		}
 	}

@@ -25,6 +25,9 @@ const (
 	testTimeout  = 5 * time.Second
 )
 
+// outcomesByRequestID answers the appends that have a request ID. They are not counted as stored.
+var outcomesByRequestID = map[string]error{"duplicate": nil, "refused": problem.VersionConflict, "unknown": problem.OutcomeUnknown}
+
 // testCluster has a fake clock. It is the leader and the write path of its gateways.
 type testCluster struct {
 	t *testing.T
@@ -74,6 +77,11 @@ func (c *testCluster) Append(event.Append, time.Time, service.AppendCallback) {
 }
 
 func (c *testCluster) AppendInChain(request event.Append, position chain.Position, _ time.Time, callback service.AppendCallback) {
+	if request.RequestID != "" {
+		err := outcomesByRequestID[request.RequestID]
+		time.AfterFunc(c.roundTrip, func() { callback(event.Receipt{Duplicate: err == nil}, err) })
+		return
+	}
 	c.mutex.Lock()
 	if expected := c.nextSequences[position.ChainID]; !position.IsZero() && position.Sequence != expected {
 		c.t.Errorf("append %d of a chain was sent, expected %d", position.Sequence, expected)
