@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -76,5 +77,28 @@ func TestReadersOfATopicGetTrimmedOnlyAfterALoss(t *testing.T) {
 		if !errors.Is(readError, test.expected) || !errors.Is(tailError, test.expected) {
 			t.Errorf("%+v: the read returned %v, and the tail %v", test, readError, tailError)
 		}
+	}
+}
+
+// searchedLog begins each search by time at the start of the log.
+type searchedLog struct{ trimmedLog }
+
+func (l searchedLog) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if !request.Since.IsZero() {
+		request.From, request.Since = l.ends.LogStart, time.Time{}
+	}
+	return l.trimmedLog.Read(ctx, request)
+}
+
+func TestPeriodWhoseEndIsTrimmedEndsAtItsLastKnownBatch(t *testing.T) {
+	log := servicetest.FillLog(t, 100, 1, 1)
+	page, err := log.Read(t.Context(), service.ReadRequest{Limit: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	page.NextOffset = 80 // The source has omitted the batches from offset 2 on.
+	reader := untilReader{source: fixedReader{page: page}, log: searchedLog{trimmedLog{Reader: log, ends: service.TopicEnds{LogStart: 60}}}, until: servicetest.StartTime.Add(40 * time.Second)}
+	if result, err := reader.Read(t.Context(), service.ReadRequest{}); err != nil || result.NextOffset != 2 || !result.IsUntilReached {
+		t.Errorf("NextOffset is %d and IsUntilReached %t, expected 2 and true; error %v", result.NextOffset, result.IsUntilReached, err)
 	}
 }

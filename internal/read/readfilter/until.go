@@ -84,19 +84,24 @@ func (t *untilTail) NextPage() (service.Page, error) {
 func (r untilReader) limitPage(ctx context.Context, page service.Page) (service.Page, error) {
 	limited, err := r.truncateOmittedRange(ctx, r.truncatePage(page))
 	if err != nil {
-		end := page.From
-		for _, batch := range page.Batches {
-			if batch.Timestamp() < event.Timestamp(r.until.UnixNano()) {
-				end = max(end, batch.EndOffset())
-			}
-		}
-		page.NextOffset = min(page.NextOffset, end)
+		page.NextOffset = r.findProvenEnd(page)
 		return page, err
 	}
 	if !limited.IsUntilReached && limited.NextOffset >= limited.EndOffset && !time.Now().Before(r.until) {
 		limited.IsUntilReached = r.confirmEnd(ctx, limited.NextOffset)
 	}
 	return limited, nil
+}
+
+// findProvenEnd returns the end of page's last batch before until, within the offsets that page covers.
+func (r untilReader) findProvenEnd(page service.Page) event.Offset {
+	end := page.From
+	for _, batch := range page.Batches {
+		if batch.Timestamp() < event.Timestamp(r.until.UnixNano()) {
+			end = max(end, batch.EndOffset())
+		}
+	}
+	return min(page.NextOffset, end)
 }
 
 // truncateOmittedRange lowers the NextOffset of a result of truncatePage if until is among the batches that
@@ -117,7 +122,18 @@ func (r untilReader) truncateOmittedRange(ctx context.Context, page service.Page
 	}
 	request.From, request.Since, request.OmitsEvents = 0, r.until, true
 	first, err := r.log.Read(ctx, request)
-	// The search returns the start of the log if a trim has overtaken the page.
+	if err != nil {
+		return page, err
+	}
+	// The search returns the start of the log if a trim has removed until. The period must then not end at that start,
+	// from which the reader of the next one would skip the removed events without an error.
+	provenEnd := r.findProvenEnd(page)
+	if first.From > provenEnd {
+		request.From, request.Since = first.From-1, time.Time{}
+		if _, err = r.log.Read(ctx, request); errors.Is(err, problem.Trimmed) {
+			first.From, err = provenEnd, nil
+		}
+	}
 	page.NextOffset, page.IsUntilReached = min(max(first.From, page.From), page.NextOffset), true
 	return page, err
 }
