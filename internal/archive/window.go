@@ -14,6 +14,8 @@ type Window struct {
 	SegmentBases                      []event.LogPosition
 	Damage                            []segment.Range
 	SegmentBytes, MaxBytes, FreeBytes int64
+	// MinFreeBytes is what the sealed segments leave of the usable space, so that they never make the disk count as full.
+	MinFreeBytes int64
 	// TrimmedIndex is the last batch that a trim has removed. The window keeps no segment that ends at or before it.
 	TrimmedIndex event.Index
 }
@@ -22,7 +24,7 @@ type Window struct {
 // The window takes at most half of the space that the log could use.
 func (w Window) SelectPrefix(limit event.Index) (through event.Index) {
 	usableBytes := int64(len(w.SegmentBases))*w.SegmentBytes + w.FreeBytes
-	sealedCount := int(min(w.MaxBytes, usableBytes/2) / w.SegmentBytes)
+	sealedCount := int(max(min(w.MaxBytes, usableBytes/2, usableBytes-w.MinFreeBytes), 0) / w.SegmentBytes)
 	// A voter that lost its state files takes the whole removed prefix for damage. It is removed
 	// again, because a repair would copy the archive to the disk.
 	damagedIndex := w.findDamagedPrefix()

@@ -169,10 +169,10 @@ func (r *Replica) broadcastHeartbeat() {
 	r.confirmRounds()
 }
 
-// isStorageExhausted reports whether full disks leave no majority that can store new batches.
-func (r *Replica) isStorageExhausted() bool {
-	usableCount := r.countPeers(func(id VoterID) bool { return r.isResponsive(id) && !r.contacts[id].flags.Has(FlagStorageFull) })
-	if !r.health.IsStorageFull {
+// isStorageExhausted reports whether the disks that have flag, which is FlagStorageFull or FlagReserveLow, leave no majority that can store new batches.
+func (r *Replica) isStorageExhausted(flag Flags, hasOwnFlag bool) bool {
+	usableCount := r.countPeers(func(id VoterID) bool { return r.isResponsive(id) && !r.contacts[id].flags.Has(flag) })
+	if !hasOwnFlag {
 		usableCount++
 	}
 	return usableCount < r.majority && r.isMajorityWithSelf(r.isResponsive)

@@ -109,6 +109,8 @@ const (
 	FlagAssignments
 	// FlagKnownLoss is the sender's HardState.HasLostData, from wire.Version4 on. FlagLostData also covers a supersession, which may be false.
 	FlagKnownLoss
+	// FlagReserveLow, on every message, is the sender's Health.IsReserveLow. Voters before wire.Version5 neither set nor read it.
+	FlagReserveLow
 
 	// FlagReportedIncarnation, on every kind but KindBootstrap, means that the sender's own entry in Vector
 	// is what a peer reported.

@@ -43,6 +43,8 @@ type Health struct {
 	// IsFeatureLevelUnknown accompanies IsIneligible, and prevents every campaign.
 	IsFeatureLevelUnknown bool
 	IsStorageFull         bool
+	// IsReserveLow accompanies IsStorageFull once the rest of the disk's reserve is for the writes that free space.
+	IsReserveLow bool
 	// HasDivergedPeer means that a running voter has committed other batches; see HasDiverged.
 	HasDivergedPeer bool
 	// FeatureLevel is at most that of this voter's own committed log.

@@ -30,7 +30,8 @@ func (r *Replica) getSenderFlags() Flags {
 		flagIf(r.wasProvisional(), FlagProvisional) |
 		flagIf(r.canLead() && !r.health.IsStorageFull && !r.IsBlockedFromMajority(), FlagCanLead) |
 		flagIf(r.isBacklogged(), FlagBacklogged) |
-		flagIf(r.health.IsStorageFull, FlagStorageFull)
+		flagIf(r.health.IsStorageFull, FlagStorageFull) |
+		flagIf(r.health.IsReserveLow, FlagReserveLow)
 }
 
 // maySend silences a voter that is inert or whose epoch is unconfirmed, except for the kinds whose receiver merges nothing.

@@ -43,6 +43,8 @@ type Summary struct {
 	// IsBacklogged asks the driver to propose nothing until the local disk has caught up.
 	IsBacklogged       bool
 	IsStorageExhausted bool
+	// IsReserveExhausted asks the driver to propose only what can free space.
+	IsReserveExhausted bool
 }
 
 // GetSummary returns the current Summary.
@@ -60,7 +62,8 @@ func (r *Replica) GetSummary() Summary {
 		summary.Leader = r.config.Self
 		if summary.IsServing = r.log.commitIndex >= l.firstIndex; summary.IsServing {
 			summary.ConfirmedRound, summary.IsTransferring = l.confirmedRound, l.transfer.isActive
-			summary.IsBacklogged, summary.IsStorageExhausted = r.isBacklogged(), r.isStorageExhausted()
+			summary.IsBacklogged, summary.IsStorageExhausted = r.isBacklogged(), r.isStorageExhausted(FlagStorageFull, r.health.IsStorageFull)
+			summary.IsReserveExhausted = summary.IsStorageExhausted && r.isStorageExhausted(FlagReserveLow, r.health.IsReserveLow)
 		}
 	}
 	return summary

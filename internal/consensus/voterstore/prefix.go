@@ -38,8 +38,8 @@ func (s *Store) FindRemovablePrefix(limit event.Index) event.Index {
 	minFreeBytes := s.config.SegmentBytes
 	// An index that needs the archive anyway may do so for hours. The log then gets half of the space that it could use.
 	if indexedIndex < s.log.Base().Index {
-		minFreeBytes = max(int64(len(s.log.ListSegmentBases()))*s.config.SegmentBytes, s.getReservedBytes()+s.config.SegmentBytes)
-	} else if s.measureSealedBytesAfter(indexedIndex) <= s.getReservedBytes() {
+		minFreeBytes = max(int64(len(s.log.ListSegmentBases()))*s.config.SegmentBytes, s.GetReservedBytes()+s.config.SegmentBytes)
+	} else if s.measureSealedBytesAfter(indexedIndex) <= s.GetReservedBytes() {
 		// An intact index lags by one memory table, which covers at most the size of the reserve. So few segments have not filled the disk.
 		return min(limit, indexedIndex)
 	}

@@ -237,10 +237,18 @@ func (s *Store) ScrubNext(maxBytes int) (segment.ScrubProgress, error) {
 // New appends should be refused without it; Apply itself may use the reserve.
 func (s *Store) HasFreeSpace() (bool, error) {
 	freeBytes, err := s.config.FS.GetFreeBytes(s.config.DataDirectory)
-	return freeBytes > s.getReservedBytes(), err
+	return freeBytes > s.GetReservedBytes(), err
 }
 
-func (s *Store) getReservedBytes() int64 {
+// IsReserveLow reports whether the log has reached the last quarter of its segment, and another would leave at most half of the reserve.
+// That quarter is for the records that permit a removal, and that half for the checkpoints which must precede it.
+func (s *Store) IsReserveLow() bool {
+	freeBytes, _ := s.config.FS.GetFreeBytes(s.config.DataDirectory) // HasFreeSpace returns the error.
+	return freeBytes-s.config.SegmentBytes <= s.GetReservedBytes()/2 && s.log.GetPreallocatedBytes() <= s.config.SegmentBytes/4
+}
+
+// GetReservedBytes returns the reserve of HasFreeSpace.
+func (s *Store) GetReservedBytes() int64 {
 	return max(reservedSegmentCount*s.config.SegmentBytes, s.config.MinReservedBytes)
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
@@ -27,32 +28,38 @@ func (t *tieredLog) isRemovalPending(index event.Index) bool {
 
 // findRemovableIndex returns the last batch that is archived, or in a cluster without an archive the last that is trimmed.
 func (t *tieredLog) findRemovableIndex() event.Index {
-	entries := t.ListState(archive.StateKey)
+	return t.selectRemovableIndex(t.ListState(archive.StateKey), t.getLogStart())
+}
+
+// fetchRemovableIndex is findRemovableIndex according to the leader, or 0 without an answer. A voter with a full disk
+// cannot store the record that permits a removal, which can be a whole outage later in the log.
+func (t *tieredLog) fetchRemovableIndex(ctx context.Context) event.Index {
+	// The start is read first, so that entries has the record of any archive that existed at that trim.
+	start, startError := t.host.Uplink.ConfirmLogStart(ctx)
+	entries, err := t.host.State.ListState(ctx, archive.StateKey)
+	if startError != nil || err != nil {
+		return 0
+	}
+	return t.selectRemovableIndex(entries, start)
+}
+
+// selectRemovableIndex takes the entries of archive.StateKey, and the last trimmed batch.
+func (t *tieredLog) selectRemovableIndex(entries []service.StateEntry, start event.LogPosition) event.Index {
 	if record, _ := archive.DecodeRecord(entries); t.archiver != nil { // An unreadable record covers nothing.
 		return record.GetLast().End.Index
 	} else if len(entries) > 0 {
 		return 0
 	}
-	return t.getLogStart().Index
+	return start.Index
 }
 
 func (t *tieredLog) RemovePrefix(through event.Index) error { return t.store.RemovePrefix(through) }
-
-// confirmArchivedPrefix returns how far, up to limit, the stored batches may be removed. The status warns of a lower result.
-func (t *tieredLog) confirmArchivedPrefix(ctx context.Context, limit event.Index) event.Index {
-	if base := t.Base().Index; limit <= base {
-		return base
-	} else if t.archiver == nil {
-		return max(base, min(limit, t.findRemovableIndex()))
-	}
-	confirmedIndex, _ := t.archiver.ConfirmPrefix(ctx, limit)
-	return confirmedIndex
-}
 
 func (t *tieredLog) describeWindow() archive.Window {
 	return archive.Window{
 		SegmentBases: t.ListSegmentBases(), Damage: t.ListUnreadableRanges(), SegmentBytes: t.store.GetSegmentBytes(),
 		MaxBytes: t.host.Config.Archive.GetWindowBytes(), FreeBytes: t.GetFreeBytes(), TrimmedIndex: t.getLogStart().Index,
+		MinFreeBytes: t.store.GetReservedBytes() + 2*t.store.GetSegmentBytes(),
 	}
 }
 

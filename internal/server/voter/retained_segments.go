@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
@@ -20,23 +21,36 @@ func (t *tieredLog) retainSegments(limit event.Index) error {
 	return nil
 }
 
-// releaseSegments deletes retained segments once it has verified their batches in the archive, until ctx ends.
+// confirmTrimmed returns nil if a voter without --archive may delete the batches through the index through.
+func (t *tieredLog) confirmTrimmed(ctx context.Context, through event.Index) error {
+	switch {
+	case through <= t.findRemovableIndex() || through <= t.fetchRemovableIndex(ctx):
+		return nil
+	case t.listEntry(archive.StateKey) != nil:
+		return errNoArchive
+	}
+	return fmt.Errorf("no leader has confirmed a trim through batch %d", through)
+}
+
+// releaseSegments deletes retained segments once it has verified their batches in the archive, or that they are trimmed, until ctx ends.
 func (t *tieredLog) releaseSegments(ctx context.Context) {
+	condition := "in the archive"
+	if t.archiver == nil {
+		condition = "trimmed"
+	}
 	for delay := planInterval; notify.Sleep(ctx, delay); {
 		delay = planInterval
 		var failures error
 		for _, retained := range voterstore.ListRetainedSegments(t.host.Config.DataDirectory) {
 			err := retained.RemoveSegments(func(after, through event.Index) error {
-				if t.archiver == nil && through > t.findRemovableIndex() {
-					return errNoArchive
-				} else if t.archiver == nil {
-					return nil
+				if t.archiver == nil {
+					return t.confirmTrimmed(ctx, through)
 				}
 				_, err := t.archiver.ConfirmRange(ctx, after, through, retained.ReadBatches)
 				return err
 			})
 			if err != nil {
-				failures, delay = errors.Join(failures, fmt.Errorf("this voter keeps the events in %s until it finds them in the archive: %w", retained.Directory, err)), releaseRetryDelay
+				failures, delay = errors.Join(failures, fmt.Errorf("this voter keeps the events in %s until it finds them %s: %w", retained.Directory, condition, err)), releaseRetryDelay
 			}
 		}
 		if failures == nil {

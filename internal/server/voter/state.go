@@ -60,5 +60,5 @@ func (l leaderService) CallState(ctx context.Context, request []byte) ([]byte, e
 	if len(request) > 0 && (request[0] == logstate.OperationGrantPermits || request[0] == logstate.OperationReportUsage) {
 		return c.serveQuotaCall(request)
 	}
-	return logstate.Server{Replica: c.state, Confirmer: l, Submit: c.submitControlRecord}.CallState(ctx, request)
+	return logstate.Server{Replica: c.state, Confirmer: l, Submit: c.submitWithinReserve}.CallState(ctx, request)
 }

@@ -50,9 +50,7 @@ func (r *statusReporter) getStatus() service.Status {
 	status.Warnings, status.IsDamaged = append(status.Warnings, damageWarnings...), len(damageWarnings) > 0
 	status.Warnings = append(status.Warnings, listIndexMemoryWarnings(c.pipeline.GetIndexReadCost(), c.memoryLimitBytes)...)
 	status.Warnings = append(status.Warnings, c.wallClocks.listWarnings(leadership.Commit.Timestamp)...)
-	if r.storage.isFull.Load() {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s is full; free space or enlarge it", r.host.Config.DataDirectory))
-	}
+	r.storage.addDiskStatus(&status, r.host.Config.DataDirectory)
 	c.forker.addStatus(&status)
 	return status
 }

@@ -26,7 +26,9 @@ type storage struct {
 	// fail stops the voter.
 	fail func(error)
 	// isFull is true while the disk lacks its reserve of free space.
-	isFull       atomic.Bool
+	isFull atomic.Bool
+	// isBlocked is true while a write of the log waits for free space.
+	isBlocked    atomic.Bool
 	syncDuration prometheus.Observer
 }
 
@@ -63,10 +65,11 @@ func (s *storage) applyWrites(ctx context.Context) error {
 		err := s.store.Apply(group)
 		s.syncDuration.Observe(time.Since(startTime).Seconds())
 		for ; errors.Is(err, syscall.ENOSPC); err = s.store.Apply(group) {
-			if !notify.Sleep(ctx, fullDiskRetryDelay) {
+			if s.isBlocked.Store(true); !notify.Sleep(ctx, fullDiskRetryDelay) {
 				return nil
 			}
 		}
+		s.isBlocked.Store(false)
 		if err != nil {
 			return err
 		}
@@ -99,7 +102,7 @@ func (s *storage) reportHealth(ctx context.Context) error {
 		}
 		s.isFull.Store(!hasFreeSpace)
 		health := c.features.getHealth()
-		health.IsStorageFull = !hasFreeSpace
+		health.IsStorageFull, health.IsReserveLow = !hasFreeSpace, !hasFreeSpace && s.store.IsReserveLow()
 		health.IsIneligible = health.IsIneligible || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()
 		isImpaired := s.isImpaired() || c.mesh.host.Drain.IsAnnounced()
 		c.applyInput(func(clock.Instant) {

@@ -54,6 +54,16 @@ func (l *Log) Append(batches []event.Batch) error {
 	return nil
 }
 
+// GetPreallocatedBytes returns about how much Append can write without a new segment.
+func (l *Log) GetPreallocatedBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.segments) == 0 {
+		return 0
+	}
+	return max(l.segmentBytes-l.lastIndex.end.position, 0)
+}
+
 func (l *Log) getAllocationBytes(first event.Batch) int64 {
 	return vfs.RoundUpToBlock(max(l.segmentBytes, headerBytes+getRecordBytes(first)))
 }
