@@ -50,6 +50,7 @@ func (s *storage) copyCheckpoints(ctx context.Context) error {
 		if summary := c.getSummary(); !needsPlan(&summary) {
 			c.tieredLog.isPullSuspended.Store(false)
 			c.pipeline.ResumeIndexing()
+			c.state.ResumeRuns()
 			if summary.Phase == raft.PhaseVerified && summary.Leader != raft.NoVoter {
 				planner = checkpointPlanner{}
 			}
@@ -62,6 +63,7 @@ func (s *storage) copyCheckpoints(ctx context.Context) error {
 		if c.tieredLog.isPullSuspended.Store(isNeeded && state.hasGap()); !isNeeded {
 			_ = s.store.DiscardCheckpointCopy() // The next decision repeats a failed removal.
 			c.pipeline.ResumeIndexing()
+			c.state.ResumeRuns()
 		}
 		startTime := time.Now()
 		if err := s.trySources(ctx, sources, state.stagedBytes); err != nil {
@@ -151,6 +153,7 @@ func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) erro
 		download := checkpointDownload{
 			conn: conn, store: s.store, logger: c.logger, source: source, getSummary: c.getSummary,
 			progress: &c.tieredLog.checkpointProgress, discardIndex: c.pipeline.DiscardIndex, retainSegments: c.tieredLog.retainSegments,
+			makeSpace: func(byteCount int64) error { return s.makeCheckpointSpace(ctx, byteCount) },
 		}
 		staged, err := download.copyCurrentCheckpoint()
 		if err != nil {

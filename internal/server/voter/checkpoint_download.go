@@ -27,6 +27,8 @@ type checkpointDownload struct {
 	discardIndex func()
 	// retainSegments precedes the removal of the stored batches through limit.
 	retainSegments func(limit event.Index) error
+	// makeSpace precedes a copy of byteCount.
+	makeSpace func(byteCount int64) error
 }
 
 // copyCurrentCheckpoint returns a complete copy. If the source removes segments during the first
@@ -52,6 +54,9 @@ func (d *checkpointDownload) copyCurrentCheckpoint() (staged *voterstore.Checkpo
 			return nil, err
 		}
 		_, remainingBytes := staged.GetNextPosition()
+		if err := d.makeSpace(remainingBytes); err != nil {
+			return nil, err
+		}
 		d.logger.Info("copying a checkpoint in place of archived events; the voter then reopens its data directory",
 			"source", d.conn.Peer().Name, "start_offset", checkpoint.Base.EndOffset, "remaining_bytes", remainingBytes)
 		stagedBase = checkpoint.Base

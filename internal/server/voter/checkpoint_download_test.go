@@ -81,6 +81,7 @@ func (s *scriptedSource) requireDownload(t *testing.T) {
 
 	download := checkpointDownload{
 		conn: conn, store: store, logger: slog.New(slog.DiscardHandler), discardIndex: func() {}, retainSegments: func(event.Index) error { return nil },
+		makeSpace:  func(int64) error { return nil },
 		getSummary: func() raft.Summary { return raft.Summary{} }, progress: new(atomic.Pointer[service.CatchUpProgress]),
 	}
 	_, err = download.copyCurrentCheckpoint()

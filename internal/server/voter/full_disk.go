@@ -111,3 +111,15 @@ func (s *storage) removeConfirmedSegments(ctx context.Context, limit event.Index
 	}
 	return nil
 }
+
+// makeCheckpointSpace removes this voter's files of key versions if byteCount more of a checkpoint fit only without them.
+func (s *storage) makeCheckpointSpace(ctx context.Context, byteCount int64) error {
+	c := s.consensus
+	if missingBytes := byteCount - c.tieredLog.GetFreeBytes(); missingBytes <= 0 || missingBytes > c.state.CountRunBytes() {
+		return nil
+	}
+	if err := c.state.DiscardObsoleteRuns(ctx); err != nil {
+		return fmt.Errorf("the checkpoint's %d bytes do not fit beside this voter's files of key versions, which stay until it has verified later ones on the leader: %w", byteCount, err)
+	}
+	return nil
+}

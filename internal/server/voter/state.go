@@ -19,6 +19,7 @@ func (t *tieredLog) openState() *logstate.Replica {
 	return logstate.OpenReplica(logstate.Config{
 		FS: vfs.OS, DataDirectory: t.host.Config.DataDirectory, GetClusterID: t.host.Identity.ClusterID,
 		Log: t.consensus.log, GetLogBase: t.Base, FetchArchivedState: t.fetchArchivedState, Logger: t.host.Config.Logger,
+		ReservedBytes: t.store.GetReservedBytes(),
 		FetchSnapshot: func(ctx context.Context) (*logstate.Machine, error) { return t.host.State.FetchSnapshot(ctx) },
 	})
 }

@@ -8,10 +8,12 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/backoff"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/state/keyversion"
 )
 
@@ -174,12 +176,23 @@ func (r *Replica) isReplacementLocked(other *Machine) bool {
 	return index > r.machine.logPosition.Index || r.damage.findRun(r.machine) != nil && index >= r.machine.trim.Last.Index
 }
 
-// fetchSnapshotIfBehind spares a voter without a recent checkpoint from reading the whole log.
+// fetchSnapshotIfBehind spares a voter without a recent checkpoint from reading the whole log. It ends the copy if the replay is faster.
 func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
-	if r.IsBehind() {
-		_, applied := r.GetFeatureLevel()
-		r.fetchSnapshot(ctx, applied.Index)
+	if !r.IsBehind() {
+		return
 	}
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watcher.Go(func() {
+		defer cancel()
+		for isBehind := true; isBehind && notify.Sleep(ctx, retryDelay); {
+			isBehind = r.IsBehind()
+		}
+	})
+	_, applied := r.GetFeatureLevel()
+	r.fetchSnapshot(ctx, applied.Index)
 }
 
 // fetchSnapshot takes the leader's state. A trimmed log cannot be replayed from its start, so without a leader that has
@@ -204,6 +217,10 @@ func (r *Replica) fetchSnapshot(ctx context.Context, usableIndex event.Index) {
 // installSnapshot copies the runs of fetched, and then continues from it if it is a replacement.
 func (r *Replica) installSnapshot(ctx context.Context, fetched *Machine) error {
 	directory, runs := r.GetVersionDirectory(), fetched.versions.ListRuns()
+	if err := r.checkCopySpace(runs); err != nil {
+		return err
+	}
+	r.hasUnusedRuns = r.hasUnusedRuns || len(runs) > 0
 	r.mutex.Lock()
 	r.fetchedRuns = runs
 	damagedRuns := slices.DeleteFunc(slices.Clone(runs), func(run keyversion.Run) bool { return r.damage.runs[run.ID] == nil })

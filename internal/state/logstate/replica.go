@@ -50,7 +50,9 @@ type Config struct {
 	FetchSnapshot func(context.Context) (*Machine, error)
 	// FetchArchivedState returns the archive's state if a trim has removed the batch after appliedIndex, and otherwise nil.
 	FetchArchivedState func(ctx context.Context, appliedIndex event.Index) (*Machine, error)
-	Logger             *slog.Logger
+	// ReservedBytes stay free during a copy of a snapshot that only shortens a replay.
+	ReservedBytes int64
+	Logger        *slog.Logger
 }
 
 // Replica is a voter's copy of the state. It follows the committed log, so its reads need no
@@ -76,6 +78,12 @@ type Replica struct {
 	checkpointMutex      sync.Mutex
 	isCheckpointUnsynced bool
 
+	// maintenanceMutex is held by whoever copies, flushes or removes runs. It guards hasUnusedRuns, which is true if a copy may have left files.
+	maintenanceMutex sync.Mutex
+	hasUnusedRuns    bool
+	// isSuspended stops those copies and flushes between DiscardObsoleteRuns and ResumeRuns.
+	isSuspended atomic.Bool
+
 	mutex   sync.Mutex
 	machine *Machine
 	// cancelRead ends the read on behalf of machine, once that is replaced.
@@ -92,7 +100,7 @@ type Replica struct {
 
 // OpenReplica loads the checkpoint. If that is unusable, Run repairs or replaces it.
 func OpenReplica(config Config) *Replica {
-	r := &Replica{config: config, cancelRead: func() {}, isCheckpointUnsynced: true, lookups: make(chan *VersionLookup, maxQueuedLookups)}
+	r := &Replica{config: config, cancelRead: func() {}, isCheckpointUnsynced: true, hasUnusedRuns: true, lookups: make(chan *VersionLookup, maxQueuedLookups)}
 	r.damage.runs = map[uint64]*keyversion.ReadError{}
 	r.loadCheckpoint()
 	r.publishTrimLocked()
@@ -170,14 +178,25 @@ func (r *Replica) Run(ctx context.Context) error {
 	group.Go(func() { r.runScrub(ctx) })
 	var schedule repairSchedule
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, maintenanceInterval) {
-		r.repairIfDue(ctx, &schedule)
-		r.fetchSnapshotIfBehind(ctx)
-		r.flushVersions(ctx)
-		r.writeCheckpointIfDue(r.getCheckpointInterval())
+		r.maintainFiles(func() {
+			r.repairIfDue(ctx, &schedule)
+			r.fetchSnapshotIfBehind(ctx)
+			r.removeAbandonedRuns()
+			r.flushVersions(ctx)
+			r.writeCheckpointIfDue(r.getCheckpointInterval())
+		})
 	}
 	group.Wait()
-	r.writeCheckpointIfDue(1)
+	r.maintainFiles(func() { r.writeCheckpointIfDue(1) })
 	return nil
+}
+
+func (r *Replica) maintainFiles(maintain func()) {
+	r.maintenanceMutex.Lock()
+	defer r.maintenanceMutex.Unlock()
+	if !r.isSuspended.Load() {
+		maintain()
+	}
 }
 
 // followLog applies batches to the current machine until it is replaced.
