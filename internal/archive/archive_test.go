@@ -277,6 +277,15 @@ func TestRemovalIsOverdueOnceItWouldDoubleTheFreeSpace(t *testing.T) {
 	}
 }
 
+func TestWindowLeavesMinFreeBytes(t *testing.T) {
+	for minFreeBytes, expected := range map[int64]event.Index{0: 40, 8: 70, 99: 90} {
+		window := newTestWindow(0)
+		if window.MinFreeBytes = minFreeBytes; window.SelectPrefix(99) != expected {
+			t.Errorf("with MinFreeBytes %d, the prefix ends at %d, expected %d", minFreeBytes, window.SelectPrefix(99), expected)
+		}
+	}
+}
+
 func TestRemovedBytesAreEstimatedFromTheStoredEvents(t *testing.T) {
 	window := newTestWindow(0)
 	window.SegmentBases, window.SegmentBytes = window.SegmentBases[5:], 400

@@ -186,7 +186,8 @@ func (c *Checkpointer) extendIndex(
 	// The voter's own trim may be later. A restore that ends before its record would lack those request IDs.
 	index = index.Trim(machine.GetTrim().Last)
 	extension, position := index.StartExtension(dedup.SipHash), findEarlier(index.GetEnd(), machine.LogPosition())
-	for byteCount := 0; position.Index < catalog.GetLast().End.Index && extension.CountEntries() < maxExtensionEntries && byteCount < maxExtensionLogBytes; {
+	versionLimitBytes := machine.GetVersions().CountMemoryBytes() + maxExtensionVersionBytes
+	for byteCount := 0; machine.GetVersions().CountMemoryBytes() < versionLimitBytes && position.Index < catalog.GetLast().End.Index && extension.CountEntries() < maxExtensionEntries && byteCount < maxExtensionLogBytes; {
 		batches, err := c.readArchivedBatches(ctx, catalog, position)
 		if errors.Is(err, ErrDamaged) && position.Index < c.getTrim().Last.Index {
 			return dedup.ArchivedIndex{}, errTrimmedBatchLost

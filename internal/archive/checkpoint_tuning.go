@@ -15,6 +15,8 @@ const (
 	// maxExtensionEntries take 32 MiB of memory. With maxExtensionLogBytes they bound the work that a kill repeats.
 	maxExtensionEntries  = 2 << 20
 	maxExtensionLogBytes = 4 << 30
+	// maxExtensionVersionBytes bounds the tables of key versions, which stay in memory until the checkpoint is written.
+	maxExtensionVersionBytes = 32 << 20
 	// checkpointReadBytes is one read of the archived log.
 	checkpointReadBytes    = 4 << 20
 	checkpointPollInterval = 500 * time.Millisecond

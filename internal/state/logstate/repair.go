@@ -181,6 +181,8 @@ func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
 	if !r.IsBehind() {
 		return
 	}
+	r.isFetching.Store(true)
+	defer r.isFetching.Store(false)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -28,6 +28,8 @@ const (
 	maxCheckpointInterval   = 16 * checkpointReplayBytes
 	// maxReplayBatches is the lag from which the leader's snapshot is cheaper than the log.
 	maxReplayBatches = 4096
+	// maxFetchingVersionMemoryBytes pauses a replay that the snapshot in transfer is likely to replace.
+	maxFetchingVersionMemoryBytes = 32 << 20
 )
 
 // Log is the committed log.
@@ -83,6 +85,8 @@ type Replica struct {
 	hasUnusedRuns    bool
 	// isSuspended stops those copies and flushes between DiscardObsoleteRuns and ResumeRuns.
 	isSuspended atomic.Bool
+	// isFetching is true while fetchSnapshotIfBehind keeps the flushes waiting.
+	isFetching atomic.Bool
 
 	mutex   sync.Mutex
 	machine *Machine
@@ -208,8 +212,12 @@ func (r *Replica) followLog(ctx context.Context) {
 	r.cancelRead = cancel
 	r.mutex.Unlock()
 	for readCtx.Err() == nil {
-		// Nothing is flushed while the runs of a snapshot are copied, or the disk fails. A leader refuses keys long before this.
-		if view := r.GetConditionView(); view != nil && view.VersionMemoryBytes >= 2*maxVersionMemoryBytes {
+		// Nothing is flushed while the disk fails, and a leader refuses keys long before this limit. Neither is it while a snapshot is fetched.
+		limitBytes := 2 * maxVersionMemoryBytes
+		if r.isFetching.Load() {
+			limitBytes = maxFetchingVersionMemoryBytes
+		}
+		if view := r.GetConditionView(); view != nil && view.VersionMemoryBytes >= limitBytes {
 			notify.Sleep(readCtx, retryDelay)
 			continue
 		}
