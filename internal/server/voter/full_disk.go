@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -48,51 +49,69 @@ func (s *storage) addDiskStatus(status *service.Status, dataDirectory string) {
 	}
 }
 
-// freeFullDisk acts while a full disk keeps the log from advancing. It removes the segments that other voters know to be
-// archived or trimmed. Retention would first have to store the record of that.
+// freeFullDisk acts while a full disk keeps the log from advancing, or has no room for checkpoints. It removes segments that
+// are archived or trimmed. Retention would first have to store the record of that, and a checkpoint with the record.
 func (s *storage) freeFullDisk(ctx context.Context) error {
+	c := s.consensus
 	var storedIndex event.Index
-	for notify.Sleep(ctx, planInterval) {
-		summary := s.consensus.getSummary()
-		isBlocked := s.isFull.Load() && (summary.BacklogBytes > 0 || summary.CatchUp != raft.CatchUpNone) && summary.StoredIndex == storedIndex
-		if storedIndex = summary.StoredIndex; !isBlocked {
+	for wasFull := false; notify.Sleep(ctx, planInterval); {
+		summary, isFull := c.getSummary(), s.isFull.Load()
+		if isFull && !wasFull { // The reserve still has room for these, and what they cover needs no other write before its removal.
+			c.state.RequestCheckpoint()
+			c.pipeline.FlushIndex()
+		}
+		needsSpace := summary.BacklogBytes > 0 || summary.CatchUp != raft.CatchUpNone || c.tieredLog.GetFreeBytes() < s.store.GetSegmentBytes()
+		isBlocked := isFull && needsSpace && summary.StoredIndex == storedIndex
+		if wasFull, storedIndex = isFull, summary.StoredIndex; !isBlocked {
 			continue
 		}
-		if err := s.removeConfirmedSegments(ctx, s.findFullDiskLimit(ctx, storedIndex)); err != nil {
+		if err := s.removeConfirmedSegments(ctx, min(s.findFullDiskLimit(ctx), storedIndex)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// findFullDiskLimit returns the last batch, up to storedIndex, that removeConfirmedSegments may remove.
-func (s *storage) findFullDiskLimit(ctx context.Context, storedIndex event.Index) event.Index {
+// findFullDiskLimit returns the last batch that removeConfirmedSegments may remove.
+func (s *storage) findFullDiskLimit(ctx context.Context) event.Index {
 	c, t := s.consensus, s.consensus.tieredLog
-	var peerBaseIndex event.Index
+	peerBases := make([]event.Index, c.voterCount)
 	for _, peer := range c.listPeerRanges(ctx) {
 		// The base of a peer with another history says nothing about this cluster's archive or trims.
-		if removable := min(peer.baseIndex, storedIndex); removable > max(peerBaseIndex, t.Base().Index) && c.verifyPeer(ctx, peer.id) == nil {
-			peerBaseIndex = removable
+		if peer.baseIndex > t.Base().Index && c.verifyPeer(ctx, peer.id) == nil {
+			peerBases[peer.id] = peer.baseIndex
 		}
 	}
 	fetchCtx, cancel := context.WithTimeout(ctx, planInterval)
 	defer cancel()
-	recordedIndex := min(max(t.findRemovableIndex(), t.fetchRemovableIndex(fetchCtx)), storedIndex)
+	ownIndex, leaderIndex := t.findRemovableIndex(), t.fetchRemovableIndex(fetchCtx)
 	if t.archiver != nil {
-		return max(peerBaseIndex, recordedIndex) // A peer with a larger disk keeps more, and a peer's base needs no leader.
+		return max(ownIndex, leaderIndex, slices.Max(peerBases)) // A peer with a larger disk keeps more, and a peer's base needs no leader.
 	}
-	// Only the replicated state outlasts these batches. A peer that has removed them has a durable checkpoint of it.
-	return min(peerBaseIndex, recordedIndex)
+	var checkpointIndex event.Index
+	if machine, err := c.state.ReadCheckpoint(); err == nil {
+		checkpointIndex = machine.LogPosition().Index
+	}
+	return selectTrimmedLimit(ownIndex, leaderIndex, checkpointIndex, peerBases)
 }
 
-// removeConfirmedSegments removes the segments through limit. With an archive, it verifies each directly before.
+// selectTrimmedLimit is findFullDiskLimit without an archive. ownIndex and leaderIndex are the trims that this voter and the leader know,
+// and peerBases has an element for each voter. Only the replicated state outlasts the batches, so it must be durable
+// beyond them: in this voter's checkpoint, or on a majority that has removed them.
+func selectTrimmedLimit(ownIndex, leaderIndex, checkpointIndex event.Index, peerBases []event.Index) event.Index {
+	trimmedIndex := max(ownIndex, min(leaderIndex, slices.Max(peerBases)))
+	majorityBase := slices.Sorted(slices.Values(peerBases))[(len(peerBases)-1)/2]
+	return min(trimmedIndex, max(checkpointIndex, majorityBase))
+}
+
+// removeConfirmedSegments removes the segments through limit, until the disk has space. With an archive, it verifies each directly before.
 func (s *storage) removeConfirmedSegments(ctx context.Context, limit event.Index) error {
 	c, t := s.consensus, s.consensus.tieredLog
 	for _, end := range t.ListSegmentBases() {
 		if end.Index <= t.Base().Index {
 			continue
 		}
-		if end.Index > limit {
+		if end.Index > limit || t.GetFreeBytes() > t.getMinFreeBytes() {
 			break
 		}
 		if t.archiver != nil {

@@ -21,3 +21,21 @@ func TestOnlyRemediesUseTheWholeReserve(t *testing.T) {
 		t.Error("a cursor that stops a trim cannot be deleted")
 	}
 }
+
+func TestTrimmedBatchesStayUntilTheStateIsDurableBeyondThem(t *testing.T) {
+	for _, test := range []struct {
+		ownIndex, leaderIndex, checkpointIndex, expected event.Index
+		peerBases                                        []event.Index
+	}{
+		{0, 90, 0, 70, []event.Index{0, 0, 70, 80, 90}},
+		{0, 90, 0, 0, []event.Index{0, 0, 0, 80, 90}},
+		{0, 90, 40, 40, []event.Index{0, 0, 0, 0, 90}},
+		{0, 0, 40, 0, []event.Index{0, 90, 90, 90, 90}},
+		{0, 90, 40, 0, []event.Index{0, 0, 0}},
+		{30, 0, 40, 30, []event.Index{0}},
+	} {
+		if actual := selectTrimmedLimit(test.ownIndex, test.leaderIndex, test.checkpointIndex, test.peerBases); actual != test.expected {
+			t.Errorf("%+v: the limit is %d", test, actual)
+		}
+	}
+}

@@ -17,6 +17,11 @@ func (t *tieredLog) GetFreeBytes() int64 {
 	return freeBytes
 }
 
+// getMinFreeBytes leaves the log room to grow until the next removal, without the reserve.
+func (t *tieredLog) getMinFreeBytes() int64 {
+	return t.store.GetReservedBytes() + 2*t.store.GetSegmentBytes()
+}
+
 func (t *tieredLog) FindMissingPrefix() event.Index { return t.describeWindow().FindMissingPrefix() }
 
 // isRemovalPending reports whether the batch at index is in missing segments that the archive covers.
@@ -59,7 +64,7 @@ func (t *tieredLog) describeWindow() archive.Window {
 	return archive.Window{
 		SegmentBases: t.ListSegmentBases(), Damage: t.ListUnreadableRanges(), SegmentBytes: t.store.GetSegmentBytes(),
 		MaxBytes: t.host.Config.Archive.GetWindowBytes(), FreeBytes: t.GetFreeBytes(), TrimmedIndex: t.getLogStart().Index,
-		MinFreeBytes: t.store.GetReservedBytes() + 2*t.store.GetSegmentBytes(),
+		MinFreeBytes: t.getMinFreeBytes(),
 	}
 }
 
