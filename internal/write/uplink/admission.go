@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
@@ -127,7 +128,7 @@ func (s *Server) answerLogPositionRequest(conn *transport.Conn, requested event.
 	}
 	kind := kindLogPositionReply
 	stated, err := log.AwaitLogPosition(ctx, requested.Index)
-	if hasTimeout && errors.Is(err, context.DeadlineExceeded) {
+	if hasTimeout && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, problem.Trimmed)) {
 		kind, stated = kindLogPositionUnreadable, requested
 	} else if err != nil {
 		return

@@ -56,7 +56,7 @@ func (c *Client) handleVoterFrame(conn *transport.Conn, voter string, processNon
 	case kindProbe:
 		return c.echoProbe(conn, voter, frame.Payload)
 	case kindLogPositionReply, kindLogPositionUnreadable:
-		// A voter that cannot read the batch from its archive repeats the requested position. Equal cluster IDs then stand for the comparison.
+		// A voter that cannot read the batch from its archive, or has trimmed it, repeats the requested position. Equal cluster IDs then stand for the comparison.
 		stated, err := decodeLogPosition(frame.Payload)
 		if err != nil {
 			return err
