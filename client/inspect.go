@@ -24,6 +24,7 @@ type ClusterCommand = struct {
 	// AcceptsLoss permits a restored log that supersedes a cluster with events that the restore did not know of.
 	AcceptsLoss bool `json:"accepts_loss,omitempty"`
 	// IsRepeated states that the sender repeats the action "create" until a cluster has formed, so the order ends with its request. That of a restored voter always does.
+	// A fork that supersedes its parent needs it, because only that action lets the new cluster confirm writes.
 	IsRepeated bool `json:"repeated,omitempty"`
 	// Fork is set for the actions "check_fork" and "fork".
 	Fork *service.Fork `json:"fork,omitempty"`

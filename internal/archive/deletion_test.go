@@ -109,16 +109,29 @@ func TestOnlyRetiredClustersKeepNoObjectAlive(t *testing.T) {
 	supersede := func(t *testing.T, other Writer) {
 		segmenttest.RequireNoError(t, Writer{Reader: other.Reader, ClusterID: testClusterID}.RecordSuccession(t.Context(), otherID))
 	}
+	uploadObject := func(t *testing.T, other Writer, number uint64, endIndex event.Index) string {
+		key := Reference{ClusterID: otherID, Number: number, End: event.LogPosition{Index: endIndex}}.GetKey()
+		segmenttest.RequireNoError(t, other.putText(t.Context(), key, "object"))
+		return key
+	}
+	releaseWithoutManifest := func(t *testing.T, other Writer) (lastKey string) {
+		uploadObject(t, other, 998, 50)
+		lastKey = uploadObject(t, other, 999, 60)
+		segmenttest.RequireNoError(t, other.store.DeleteObject(t.Context(), getManifestKey(otherID)))
+		requireErrorText(t, other.ReleaseCluster(t.Context(), otherID, true, false), "--attest-stopped")
+		segmenttest.RequireNoError(t, other.ReleaseCluster(t.Context(), otherID, true, true))
+		return lastKey
+	}
 	for name, test := range map[string]struct {
 		prepare   func(*testing.T, Writer)
 		isDeleted bool
 	}{
 		"rehearsal": {func(*testing.T, Writer) {}, false},
 		"released": {func(t *testing.T, w Writer) {
-			segmenttest.RequireNoError(t, w.ReleaseCluster(t.Context(), otherID, false))
+			segmenttest.RequireNoError(t, w.ReleaseCluster(t.Context(), otherID, false, false))
 		}, true},
 		"restarted after its release": {func(t *testing.T, w Writer) {
-			segmenttest.RequireNoError(t, w.ReleaseCluster(t.Context(), otherID, false))
+			segmenttest.RequireNoError(t, w.ReleaseCluster(t.Context(), otherID, false, false))
 			writeManifest(t, w, rehearsal)
 		}, false},
 		"superseded": {supersede, true},
@@ -131,9 +144,16 @@ func TestOnlyRetiredClustersKeepNoObjectAlive(t *testing.T) {
 		}, false},
 		"no manifest": {func(t *testing.T, w Writer) {
 			segmenttest.RequireNoError(t, errors.Join(w.RegisterVoter(t.Context(), "a"), w.store.DeleteObject(t.Context(), getManifestKey(otherID))))
-			requireErrorText(t, w.ReleaseCluster(t.Context(), otherID, false), "--force")
+			requireErrorText(t, w.ReleaseCluster(t.Context(), otherID, false, false), "--force")
 		}, false},
-		"other family": {func(t *testing.T, w Writer) { writeManifest(t, w, Manifest{ParentID: event.ClusterID{9}.String()}) }, true},
+		"released without a manifest": {func(t *testing.T, w Writer) { releaseWithoutManifest(t, w) }, true},
+		"released, and its last object deleted": {func(t *testing.T, w Writer) {
+			segmenttest.RequireNoError(t, w.store.DeleteObject(t.Context(), releaseWithoutManifest(t, w)))
+		}, true},
+		"uploaded after its release": {func(t *testing.T, w Writer) { releaseWithoutManifest(t, w); uploadObject(t, w, 1000, 70) }, false},
+		"replaced an unused object":  {func(t *testing.T, w Writer) { releaseWithoutManifest(t, w); uploadObject(t, w, 999, 70) }, false},
+		"upgraded after its release": {func(t *testing.T, w Writer) { releaseWithoutManifest(t, w); writeManifest(t, w, rehearsal) }, false},
+		"other family":               {func(t *testing.T, w Writer) { writeManifest(t, w, Manifest{ParentID: event.ClusterID{9}.String()}) }, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			_, store, voter, objects := buildRecordedArchive(t, 5)

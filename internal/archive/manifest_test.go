@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 )
 
@@ -204,9 +205,11 @@ func TestSupersededParentRefusesAppendsUntilItIsResumed(t *testing.T) {
 			t.Errorf("the parent requested %d checkpoints, expected 1", count)
 		}
 		stopParent()
-		restarted := NewSuccessorTracker(nil, parentVoter, slog.New(slog.DiscardHandler))
-		if restarted.WaitForFirstListing(t.Context(), testClusterID, nil); !errors.Is(restarted.GetAppendRefusal(), problem.Superseded) {
-			t.Errorf("after a restart, GetAppendRefusal returned %v", restarted.GetAppendRefusal())
+		for _, restartStore := range []objectstore.Store{nil, &memoryStore{}} {
+			restarted := NewSuccessorTracker(restartStore, parentVoter, slog.New(slog.DiscardHandler))
+			if restarted.WaitForFirstListing(t.Context(), testClusterID, nil); !errors.Is(restarted.GetAppendRefusal(), problem.Superseded) {
+				t.Errorf("after a restart with the store %T, GetAppendRefusal returned %v", restartStore, restarted.GetAppendRefusal())
+			}
 		}
 		requireErrorText(t, parent.successors.OverrideSuccessor(t.Context(), event.ClusterID{3}), "is superseded by "+successorID.String())
 		segmenttest.RequireNoError(t, parent.successors.OverrideSuccessor(t.Context(), successorID))

@@ -148,7 +148,8 @@ func (r *Reader) MeasureObjectsAfter(ctx context.Context, catalog Catalog, trimm
 }
 
 // checkInheritedObjects fails if another cluster's trim has expired objects that the log of this voter, which is to start a cluster, still has.
-// Only the manifest of a running cluster keeps them.
+// Only a cluster with a key in the archive keeps them. One that has formed writes such a key first, and a deleter states its expiry
+// before its survey, so at least one of the two sees the other.
 func (a *Archiver) checkInheritedObjects(ctx context.Context, parentID event.ClusterID) error {
 	catalog := a.getRecord().Catalog
 	start := findTrim(a.voter).Last
@@ -157,6 +158,12 @@ func (a *Archiver) checkInheritedObjects(ctx context.Context, parentID event.Clu
 	}
 	if start.Index >= min(catalog.GetLast().End.Index, a.voter.GetBase().Index) {
 		return nil
+	}
+	if clusterID := a.voter.GetClusterID(); !clusterID.IsZero() && clusterID != parentID {
+		// A rehearsal may have only read access, and then keeps no object at any time.
+		if err := a.newWriter(clusterID).RegisterVoter(ctx, a.config.Name); err != nil && !objectstore.IsAccessDenied(err) {
+			return err
+		}
 	}
 	found, err := a.reader.findObject(ctx, catalog, feedplan.AtIndex(start.Index+1))
 	endIndex := start.Index + 1

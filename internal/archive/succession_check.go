@@ -21,6 +21,16 @@ func (a *Archiver) CheckParent(ctx context.Context, lineage Lineage, acceptsLoss
 	return a.checkParentFrom(ctx, lineage, inherited, acceptsLoss)
 }
 
+// CheckNewRehearsal repeats, in a rehearsal that has formed and has no events of its own, the check that a trim of the parent may have overtaken.
+// CompleteSuccession does that for a successor.
+func (a *Archiver) CheckNewRehearsal(ctx context.Context) error {
+	lineage, exists := a.getLineage(a.voter.GetClusterID())
+	if !exists || lineage.Purpose != PurposeRehearsal || a.voter.GetLeadership().Commit.EndOffset > lineage.ForkOffset {
+		return nil
+	}
+	return a.checkInheritedObjects(ctx, lineage.ParentID)
+}
+
 // checkParentFrom takes the last archived object that this voter's log refers to, or zero.
 func (a *Archiver) checkParentFrom(ctx context.Context, lineage Lineage, inherited Reference, acceptsLoss bool) error {
 	if inherited.Number > 0 && lineage.Purpose != PurposeRehearsal {

@@ -69,6 +69,35 @@ func TestAtMostOneOfTwoSuccessorsCompletes(t *testing.T) {
 	}
 }
 
+func TestOneOfTwoRunningSuccessorsAcceptsAppends(t *testing.T) {
+	lowerID, higherID, lineage := event.ClusterID{3}, event.ClusterID{4}, Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}
+	for _, isConcurrent := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &memoryStore{}
+			higher, _ := startLeader(t, store, newRestoredVoter(lineage), higherID)
+			lower, _ := startLeader(t, store, newRestoredVoter(lineage), lowerID)
+			winner, loser := higher, lower
+			if isConcurrent {
+				winner, loser = lower, higher
+				segmenttest.RequireNoError(t, higher.announceSuccession(t.Context(), higherID, lineage))
+			} else {
+				segmenttest.RequireNoError(t, higher.CompleteSuccession(t.Context(), lineage, true))
+			}
+			// The lower ID has passed its check before the other's record existed.
+			segmenttest.RequireNoError(t, lower.announceSuccession(t.Context(), lowerID, lineage))
+			winnerID := winner.voter.GetClusterID()
+			requireErrorText(t, loser.CompleteSuccession(t.Context(), lineage, true), "--superseded-by "+winnerID.String())
+			segmenttest.RequireNoError(t, winner.CompleteSuccession(t.Context(), lineage, true))
+			time.Sleep(2 * maxManifestInterval)
+			segmenttest.RequireNoError(t, winner.successors.GetAppendRefusal())
+			requireErrorText(t, loser.successors.GetAppendRefusal(), "--superseded-by "+winnerID.String())
+			segmenttest.RequireNoError(t, loser.successors.OverrideSuccessor(t.Context(), winnerID))
+			time.Sleep(2 * maxManifestInterval)
+			segmenttest.RequireNoError(t, loser.successors.GetAppendRefusal())
+		})
+	}
+}
+
 func TestSuccessionChecksTheParentAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, lineage := &memoryStore{}, Lineage{ParentID: testClusterID, Purpose: PurposeSupersede, SearchedIndex: 1}
@@ -203,6 +232,8 @@ func TestSupersedingForkHasAllThatTheArchiveShows(t *testing.T) {
 	writeParentManifest(t, archiver, Manifest{LastObject: NewManifestObject(last), CommitEndOffset: last.End.EndOffset + 1})
 	requireErrorText(t, archiver.CheckParent(t.Context(), lineage, false), "quorlog restore")
 	lineage.Purpose = PurposeRehearsal
+	segmenttest.RequireNoError(t, archiver.CheckParent(t.Context(), lineage, false))
+	voter.log = nil
 	segmenttest.RequireNoError(t, archiver.CheckParent(t.Context(), lineage, false))
 }
 

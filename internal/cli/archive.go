@@ -33,6 +33,7 @@ has stopped for good, release it. That deletes nothing by itself, and ends if th
 	var config objectstore.Config
 	addArchiveStoreFlags(command.Flags(), &config)
 	isForced := command.Flags().Bool("force", false, "release a cluster that is no rehearsal, such as one of v0.3.0 that was restored")
+	attestsStopped := command.Flags().Bool("attest-stopped", false, "state that the voters are stopped, which the archive does not show for a cluster of v0.3.0 or earlier")
 	historyName := command.Flags().String("history", "", "release only the log `NAME` that an unforked copy has uploaded under this ID, as the status names it")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		clusterID, err := event.ParseClusterID(arguments[0])
@@ -47,7 +48,7 @@ has stopped for good, release it. That deletes nothing by itself, and ends if th
 		if command.Flags().Changed("history") {
 			released, err = "History "+*historyName, reader.ReleaseHistory(command.Context(), clusterID, *historyName)
 		} else {
-			err = reader.ReleaseCluster(command.Context(), clusterID, *isForced)
+			err = reader.ReleaseCluster(command.Context(), clusterID, *isForced, *attestsStopped)
 		}
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "%s no longer keeps objects from being deleted.\n", released)

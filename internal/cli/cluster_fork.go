@@ -63,7 +63,7 @@ func (f *clusterFork) advance(ctx context.Context, cluster *client.Client) (clus
 		return f.order.ClusterID, note, completeSuccession(ctx, cluster, report, service.ClusterCommand{Action: service.ActionCreate})
 	}
 	// A voter accepts one order, so the first decides between concurrent commands, which would otherwise split the voters.
-	voters, forkCommand := listVotersOf(report, f.order.ParentID), service.ClusterCommand{Action: service.ActionFork, Fork: f.order}
+	voters, forkCommand := listVotersOf(report, f.order.ParentID), service.ClusterCommand{Action: service.ActionFork, Fork: f.order, IsRepeated: true}
 	firstCount := min(len(voters), 1)
 	if err = sendToVoters(ctx, cluster, voters[:firstCount], forkCommand); err == nil {
 		err = sendToVoters(ctx, cluster, voters[firstCount:], forkCommand)
@@ -138,7 +138,8 @@ func (f *clusterFork) selectOrder(ctx context.Context, cluster *client.Client, r
 		return nil, err
 	}
 	order.Purpose = f.purpose
-	if err := sendToVoters(ctx, cluster, listVotersOf(report, order.ParentID), service.ClusterCommand{Action: service.ActionCheckFork, Fork: order}); err != nil {
+	checkCommand := service.ClusterCommand{Action: service.ActionCheckFork, Fork: order, IsRepeated: true}
+	if err := sendToVoters(ctx, cluster, listVotersOf(report, order.ParentID), checkCommand); err != nil {
 		return nil, err
 	}
 	return order, nil

@@ -16,7 +16,7 @@ import (
 )
 
 var errSuccessionIncomplete = problem.Errorf(problem.NoQuorum, "this cluster confirms no write, because the command that formed it ended before it had superseded "+
-	"its parent; repeat `quorlog cluster create` or `quorlog cluster fork`")
+	"its parent; repeat `quorlog cluster create` or `quorlog cluster fork` with the voters' release")
 
 // findSuccessors precedes the voter's first input, so that a cluster that was superseded while it was down confirms no write.
 func (t *tieredLog) findSuccessors(ctx context.Context) {
@@ -25,8 +25,16 @@ func (t *tieredLog) findSuccessors(ctx context.Context) {
 	}
 }
 
-// getAppendRefusal implements sequencing.Config.GetAppendRefusal.
+// getAppendRefusal returns nil also if only the leader can tell, which then decides in checkClientWrite.
 func (t *tieredLog) getAppendRefusal() error {
+	if err := t.checkClientWrite(); !errors.Is(err, problem.NotLeader) {
+		return err
+	}
+	return nil
+}
+
+// checkClientWrite implements sequencing.Config.GetAppendRefusal.
+func (t *tieredLog) checkClientWrite() error {
 	if err := t.successors.GetAppendRefusal(); err != nil {
 		return err
 	}
@@ -81,12 +89,12 @@ func (t *tieredLog) completeSuccession(ctx context.Context, acceptsLoss, needsPr
 	}
 }
 
-// submitControlRecord refuses a client's write of the replicated state wherever an append is refused. The cluster's own records pass,
+// submitControlRecord refuses a client's write of the replicated state, and a trim, wherever an append is refused. The cluster's own records pass,
 // because it still uploads its log and replaces voters, and so do those that only advance the log's time for a read.
 func (c *consensus) submitControlRecord(record event.ControlRecord) error {
 	isOwn := strings.HasPrefix(record.Key, logstate.ArchivePrefix) || strings.HasPrefix(record.Key, logstate.VoterPrefix) || logstate.IsTimeAdvance(record.StateWrite)
-	if !isOwn && c.pipeline.IsLeader() {
-		if err := c.tieredLog.getAppendRefusal(); err != nil {
+	if (!isOwn || record.Key == logstate.TrimKey) && c.pipeline.IsLeader() {
+		if err := c.tieredLog.checkClientWrite(); err != nil {
 			return err
 		}
 	}
@@ -95,7 +103,7 @@ func (c *consensus) submitControlRecord(record event.ControlRecord) error {
 
 // addSuccessionStatus explains why this cluster refuses writes.
 func (t *tieredLog) addSuccessionStatus(status *service.Status) {
-	if err := t.getAppendRefusal(); err != nil && !errors.Is(err, problem.NotLeader) {
+	if err := t.getAppendRefusal(); err != nil {
 		status.Warnings = append(status.Warnings, problem.Convert(err, problem.Superseded).Detail)
 	}
 }

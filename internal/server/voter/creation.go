@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -32,6 +33,8 @@ type creation struct {
 	isRestored bool
 	// restoredTail is raft.DiskImage.Tail of a restored directory that is in no cluster.
 	restoredTail []event.Batch
+	// isRehearsalChecked is true once checkNewRehearsal has returned nil.
+	isRehearsalChecked atomic.Bool
 }
 
 // newCreation must precede the replica's first input. It fails if image is from another cluster than config.ClusterID.
@@ -68,7 +71,10 @@ func (r *creation) createCluster(ctx context.Context, command service.ClusterCom
 		if c.tieredLog.GetClusterID().IsZero() {
 			return nil
 		}
-		return c.tieredLog.completeSuccession(ctx, command.AcceptsLoss, true)
+		if err := c.tieredLog.completeSuccession(ctx, command.AcceptsLoss, true); err != nil {
+			return err
+		}
+		return r.checkNewRehearsal(ctx, command.AcceptsLoss)
 	}
 	if err := r.checkOrder(ctx, command); err != nil {
 		return problem.Errorf(problem.InvalidRequest, "%v", err)
@@ -83,6 +89,18 @@ func (r *creation) createCluster(ctx context.Context, command service.ClusterCom
 		return nil
 	}
 	return c.tieredLog.completeSuccession(ctx, command.AcceptsLoss, false)
+}
+
+// checkNewRehearsal ends the command that has formed the cluster in this process. Once it has passed, the parent's later trims keep the objects.
+func (r *creation) checkNewRehearsal(ctx context.Context, acceptsLoss bool) error {
+	archiver, isNew := r.consensus.tieredLog.archiver, r.restoredTail != nil || r.consensus.forker.getOrder() != nil
+	if archiver != nil && isNew && !acceptsLoss && !r.isRehearsalChecked.Load() {
+		if err := archiver.CheckNewRehearsal(ctx); err != nil {
+			return problem.Convert(err, problem.InvalidRequest)
+		}
+	}
+	r.isRehearsalChecked.Store(true)
+	return nil
 }
 
 func (r *creation) checkOrder(ctx context.Context, command service.ClusterCommand) error {

@@ -40,7 +40,11 @@ const (
 	pendingForkWarning = "this voter has forked from cluster %s, and waits until all voters have; repeat `quorlog cluster fork` if it has ended"
 )
 
-var errForkOrdered = fmt.Errorf("%w as a fork", service.ErrRestarting)
+var (
+	errForkOrdered         = fmt.Errorf("%w as a fork", service.ErrRestarting)
+	errOutdatedForkCommand = errors.New("this client is of an earlier release, and lacks the step that supersedes the old cluster, so the fork would confirm no write; " +
+		"run `quorlog cluster fork --supersede` with the voters' release")
+)
 
 // forker takes the order of `quorlog cluster fork`.
 type forker struct {
@@ -146,6 +150,9 @@ func (f *forker) runCommand(ctx context.Context, command service.ClusterCommand)
 		return nil
 	}
 	lineage, err := f.checkOrder(order)
+	if err == nil && f.needsSuccession(lineage) && !command.IsRepeated {
+		err = errOutdatedForkCommand
+	}
 	if err == nil && command.Action == service.ActionCheckFork {
 		err = f.checkParent(ctx, order, lineage)
 	}
@@ -156,6 +163,11 @@ func (f *forker) runCommand(ctx context.Context, command service.ClusterCommand)
 		return problem.Errorf(problem.InvalidRequest, "%v", err)
 	}
 	return nil
+}
+
+// needsSuccession reports whether a fork with lineage confirms no write before step 5.
+func (f *forker) needsSuccession(lineage archive.Lineage) bool {
+	return lineage.Purpose == archive.PurposeSupersede && f.consensus.tieredLog.archiver != nil
 }
 
 func (f *forker) checkOrder(order service.Fork) (archive.Lineage, error) {
@@ -229,7 +241,7 @@ func (f *forker) commitLineage(ctx context.Context) {
 	}
 	lineage, _ := buildLineage(*order) // applyStoredFork has parsed it.
 	clusterID := lineage.ClusterID
-	if lineage.Purpose == archive.PurposeSupersede && f.consensus.tieredLog.archiver != nil {
+	if f.needsSuccession(lineage) {
 		lineage.ClusterID = event.ClusterID{}
 	}
 	for notify.Sleep(ctx, forkPollInterval) {

@@ -215,7 +215,7 @@ func (c *consensus) assemble(host *member.Host, store *voterstore.Store, image r
 		State:                  c.state,
 		FindKafkaSequenceStart: c.findKafkaSequenceStart,
 		ConfirmCommit:          leaderService{consensus: c}.ConfirmCommit,
-		GetAppendRefusal:       c.tieredLog.getAppendRefusal,
+		GetAppendRefusal:       c.tieredLog.checkClientWrite,
 	})
 	c.tieredLog.openCheckpointer()
 	c.features = newFeatureLevel(c, image.Committed.Index)
