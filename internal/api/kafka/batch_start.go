@@ -157,7 +157,9 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 		if err := received.grant.AuthorizeAppend(current); err != nil {
 			return err
 		}
-		current.Quota = nil // See waitForQuota.
+		if current.Quota != nil {
+			current.Quota = &event.TokenQuota{Quota: current.Quota.Quota, SenderID: uint64(c.id), IsAcquired: true} // See waitForQuota.
+		}
 		pending.appendBytes += len(current.Payload) + appendOverheadBytes
 	}
 	if err := pending.checkVersionedBatch(); err != nil {

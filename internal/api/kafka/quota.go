@@ -67,13 +67,18 @@ func (c *connection) waitForQuota(ctx context.Context, produce *pendingProduce) 
 
 // deductBatch leaves in the charge what has not been used, which is negative if the events take more than their records.
 func (q *quotaCharge) deductBatch(pending *pendingBatch) {
-	for i := 0; q.TokenName != "" && i < len(pending.appends); i++ {
+	for i := 0; q.TokenName != "" && pending.outcome != nil && i < len(pending.appends); i++ {
 		q.EventCount, q.ByteCount = q.EventCount-pending.appends[i].EventCount, q.ByteCount-len(pending.appends[i].Payload)
 	}
 }
 
-// settleCharge acquires what the batches have used beyond charge. Only the connection's next part waits for that.
+// settleCharge refunds the batches that have not started, and acquires what the others have used beyond charge.
+// Only the connection's next part waits for that.
 func (c *connection) settleCharge(charge *quotaCharge) {
+	if unused := charge.QuotaUse; unused.EventCount > 0 && charge.refusal == nil {
+		unused.ByteCount = max(unused.ByteCount, 0)
+		c.Backend.RefundQuota(unused)
+	}
 	if charge.EventCount < 0 || charge.ByteCount < 0 {
 		charge.EventCount, charge.ByteCount = max(-charge.EventCount, 0), max(-charge.ByteCount, 0)
 		c.Backend.AcquireQuota(charge.QuotaUse, time.Now().Add(overloadTimeout), func(error) {})

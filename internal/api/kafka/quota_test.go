@@ -27,6 +27,9 @@ func (m manualQuota) AcquireQuota(use service.QuotaUse, _ time.Time, callback fu
 	m <- quotaCall{use, callback}
 }
 
+// RefundQuota shows as a call without finish.
+func (m manualQuota) RefundQuota(use service.QuotaUse) { m <- quotaCall{QuotaUse: use} }
+
 // startQuotaServer returns a function that logs in with a token that has the given quota.
 func startQuotaServer(t *testing.T, log *servicetest.Log) (calls manualQuota, dial func(event.Quota) *testConn) {
 	key, config, listener, calls := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), newConfig(log), openListener(t), make(manualQuota, 10)
@@ -50,6 +53,9 @@ func TestEpochIsCheckedAfterTheWaitForTheQuota(t *testing.T) {
 	dial(event.Quota{}).sendBatch(testBatch{epoch: 1}, "c=new").expectOffset(0)
 	call.finish(nil)
 	throttled.expectProduceError(kerr.InvalidProducerEpoch)
+	if refund := <-calls; refund.finish != nil || refund.QuotaUse != call.QuotaUse {
+		t.Errorf("the refused batch was followed by %+v, expected a refund of %+v", refund, call.QuotaUse)
+	}
 	requireValues(t, log, "new")
 }
 

@@ -21,4 +21,6 @@ type TokenQuota struct {
 	CheckToken func() error
 	// SenderID, unless 0, lets a client keep its turn although it starts a new chain after each refusal.
 	SenderID uint64
+	// IsAcquired means that SenderID has already waited for the append's part of the quota.
+	IsAcquired bool
 }

@@ -16,10 +16,12 @@ type QuotaUse struct {
 	EventCount, ByteCount int
 }
 
-// QuotaAcquirer serves an API that must wait for a quota before it builds its appends. Those then have no Quota.
+// QuotaAcquirer serves an API that must wait for a quota before it builds its appends. Those then have Quota.IsAcquired.
 type QuotaAcquirer interface {
 	// AcquireQuota calls callback by deadline, with nil once the quota covers use. It never blocks, and callback must not.
 	AcquireQuota(use QuotaUse, deadline time.Time, callback func(error))
+	// RefundQuota returns an acquired use for which no append has started.
+	RefundQuota(use QuotaUse)
 }
 
 // Usage is the body of GET /v1/usage: the busiest token names and topics of the last 5 to 10 s, as the leader estimates them.

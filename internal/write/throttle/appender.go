@@ -83,17 +83,29 @@ func (a *Appender) AppendAll(requests []chain.Request) {
 
 // AcquireQuota implements service.QuotaAcquirer.
 func (a *Appender) AcquireQuota(use service.QuotaUse, deadline time.Time, callback func(error)) {
-	request := quota.Request{
-		Account: quota.Account{Name: use.TokenName, Quota: use.Quota}, SenderID: use.SenderID,
-		EventCount: use.EventCount, ByteCount: use.ByteCount, Deadline: clock.FromTime(deadline),
-	}
-	if a.admitRequest(&request, &chain.Request{Callback: func(_ event.Receipt, err error) { callback(err) }}) {
+	request := describeUse(use)
+	request.Deadline = clock.FromTime(deadline)
+	if a.admitRequest(request, &chain.Request{Callback: func(_ event.Receipt, err error) { callback(err) }}) {
 		callback(nil)
 	}
 }
 
+// RefundQuota implements service.QuotaAcquirer.
+func (a *Appender) RefundQuota(use service.QuotaUse) { a.refundRequest(describeUse(use)) }
+
+func describeUse(use service.QuotaUse) *quota.Request {
+	return &quota.Request{Account: quota.Account{Name: use.TokenName, Quota: use.Quota}, SenderID: use.SenderID, EventCount: use.EventCount, ByteCount: use.ByteCount}
+}
+
+func (a *Appender) refundRequest(request *quota.Request) {
+	a.mutex.Lock()
+	a.gate.Refund(clock.Now(), request)
+	a.mutex.Unlock()
+	a.changed.Notify()
+}
+
 func (a *Appender) admitAppend(value *chain.Request) bool {
-	isAdmitted := a.admitRequest(describeAppend(value), value)
+	isAdmitted := value.Append.Quota.IsAcquired || a.admitRequest(describeAppend(value), value)
 	if isAdmitted {
 		a.addRefundCallback(value)
 	}
@@ -105,10 +117,7 @@ func (a *Appender) addRefundCallback(value *chain.Request) {
 	request, callback := describeAppend(value), value.Callback
 	value.Callback = func(receipt event.Receipt, err error) {
 		if err == nil && receipt.Duplicate || err != nil && problem.Convert(err, problem.OutcomeUnknown).Code != problem.OutcomeUnknown {
-			a.mutex.Lock()
-			a.gate.Refund(clock.Now(), request)
-			a.mutex.Unlock()
-			a.changed.Notify()
+			a.refundRequest(request)
 		}
 		callback(receipt, err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
@@ -30,6 +31,27 @@ func TestOnlyAppendsThatMayBeStoredUseTheQuota(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAcquiredQuotaIsRefundedForDuplicatesAndUnstartedBatches(t *testing.T) {
+	for _, isStarted := range []bool{false, true} {
+		runCluster(t, 2, func(c *testCluster) {
+			use, acquired := service.QuotaUse{TokenName: "depot", Quota: event.Quota{MaxRate: 100}, SenderID: 7, EventCount: 1000}, make(chan error, 1)
+			c.gateways[0].AcquireQuota(use, time.Now().Add(testTimeout), func(err error) { acquired <- err })
+			err := <-acquired
+			if isStarted {
+				request := setRequestID(buildAppend(use.Quota, use.EventCount, 10), "duplicate")
+				request.Quota.SenderID, request.Quota.IsAcquired = use.SenderID, true
+				err = errors.Join(err, <-c.startAppend(0, request, chain.Position{ChainID: 1}))
+			} else {
+				c.gateways[0].RefundQuota(use)
+			}
+			time.Sleep(10 * c.roundTrip)
+			if err = errors.Join(err, <-c.startAppend(1, buildAppend(use.Quota, 1, 10), chain.Position{ChainID: 2})); err != nil {
+				c.t.Errorf("with isStarted %t, 10 s of the quota were not refunded: %v", isStarted, err)
+			}
+		})
 	}
 }
 
