@@ -25,6 +25,8 @@ const (
 	// A slow round trip adds slowSampleScore, and any other subtracts 1. A gateway is slow from maxScore until 0.
 	slowSampleScore = 3
 	maxScore        = 4 * slowSampleScore
+	// maxDistance is the longest steady round trip that counts as a distance without a zone.
+	maxDistance = 250 * time.Millisecond
 	// minSuspicionDuration lets every peer be probed again, in case the delay is common to all.
 	minSuspicionDuration = 2500 * time.Millisecond
 	medianLifetime       = 200 * time.Millisecond

@@ -173,3 +173,19 @@ func TestGatewayIsComparedWithItsOwnZone(t *testing.T) {
 		t.Fatalf("%d gateways are slow, expected only the one that is later than its zone", m.countSlow())
 	}
 }
+
+func TestSteadyDistanceWithoutZonesIsNoFault(t *testing.T) {
+	for distance, expectedCount := range map[time.Duration]int{140 * time.Millisecond: 0, 220 * time.Millisecond: 0, lateDelay: 2} {
+		m := newModel(1, 5)
+		for _, member := range m.members {
+			member.verdict.ObserveLeader(m.now, "leader in another region")
+		}
+		m.ForgetSamples()
+		if m.runFor(30*time.Second, delayFirst(2, distance)); m.maxSlowCount != expectedCount {
+			t.Errorf("%d gateways at a distance of %v were slow, expected %d", m.maxSlowCount, distance, expectedCount)
+		}
+		if m.runFor(10*time.Second, delayFirst(2, distance+lateDelay)); m.countSlow() != 2 {
+			t.Errorf("%d gateways at a distance of %v are slow after a further delay, expected 2", m.countSlow(), distance)
+		}
+	}
+}

@@ -14,11 +14,41 @@ type HealthStatus struct {
 	// evidence describes the probe that began the verdict, which lasts until end.
 	evidence string
 	end      clock.Instant
+	// minRoundTrip is the shortest round trip to leader, or 0 before the first.
+	leader       string
+	minRoundTrip time.Duration
+	// score is like that of a Gateway, but compares the round trips with minRoundTrip. isDegraded is true from maxScore until 0.
+	score      int
+	isDegraded bool
 }
 
-// ObserveProbe records a probe of the current leader.
+// ObserveLeader precedes ObserveProbe. A new leader may be at another distance, which a slow gateway cannot measure.
+func (v *HealthStatus) ObserveLeader(now clock.Instant, leader string) {
+	if leader != v.leader && now >= v.end {
+		*v = HealthStatus{leader: leader}
+	}
+}
+
+// recordRoundTrip tells a distance from a fault. Without zones the leader cannot, and its verdicts would
+// leave the load balancer of a distant region without a gateway.
+func (v *HealthStatus) recordRoundTrip(roundTrip time.Duration) {
+	if v.minRoundTrip == 0 || roundTrip < v.minRoundTrip {
+		v.minRoundTrip = roundTrip
+	}
+	if v.minRoundTrip > maxDistance || roundTrip > v.minRoundTrip+minExcess {
+		v.score = min(v.score+slowSampleScore, maxScore)
+	} else {
+		v.score = max(v.score-1, 0)
+	}
+	v.isDegraded = v.score == maxScore || v.isDegraded && v.score > 0
+}
+
+// ObserveProbe records a probe of the current leader. Its verdict applies only if the round trips are no steady distance.
 func (v *HealthStatus) ObserveProbe(now clock.Instant, probe Probe) {
-	if v.Latest = probe; !probe.IsSlow {
+	if v.Latest = probe; probe.RoundTrip > 0 {
+		v.recordRoundTrip(probe.RoundTrip)
+	}
+	if !probe.IsSlow || !v.isDegraded {
 		return
 	}
 	if now >= v.end {

@@ -37,9 +37,28 @@ func getStatus(host *member.Host) service.Status {
 		status.Warnings = append(status.Warnings, "another cluster has superseded this one, so this gateway refuses every append; `quorlog status` names that cluster")
 	}
 	if evidence := host.Uplink.GetHealth().SlowEvidence; evidence != "" {
-		status.IsReady = false
-		status.Warnings = append(status.Warnings, service.SlowGatewayWarning+": "+evidence+
-			"; it still serves, but is not ready until its network or CPU recovers; if it is in another region, give each region's members a --zone")
+		consequence := "it stays ready, because too few other gateways of its zone are in service"
+		if canLeaveService(host.Config.Name, host.Config.Zone, host.Membership.ListMembers()) {
+			status.IsReady, consequence = false, "it still serves, but is not ready until its network or CPU recovers"
+		}
+		status.Warnings = append(status.Warnings, service.SlowGatewayWarning+": "+evidence+"; "+consequence+
+			"; if it is in another region, give each region's members a --zone")
 	}
 	return status
+}
+
+// canLeaveService reports whether at most half of the gateways in service in zone are slow, including the slow gateway
+// called name. The leader's verdict is no proof of that, because it outlasts the drain or the failure of another gateway.
+func canLeaveService(name, zone string, members []service.Member) bool {
+	slowCount, healthyCount := 1, 0
+	for _, other := range members {
+		switch {
+		case other.Role != service.RoleGateway || other.Name == name || other.Zone != zone || other.State != service.Alive || other.IsDraining():
+		case other.IsSlowGateway():
+			slowCount++
+		default:
+			healthyCount++
+		}
+	}
+	return slowCount <= healthyCount
 }

@@ -82,6 +82,7 @@ func (c *Client) echoProbe(conn *transport.Conn, voter string, payload []byte) e
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now := clock.Now(); voter == c.forwarder.GetLeadership().Leader {
+		c.verdict.ObserveLeader(now, voter)
 		c.verdict.ObserveProbe(now, probe)
 		c.reportVerdictLocked(now)
 	}

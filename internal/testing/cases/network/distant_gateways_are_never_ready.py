@@ -1,21 +1,23 @@
 #!/usr/bin/env -S python3 -B
 """Steps: three gateways are beside the voters, and two are in another region, with a steady round trip of 140 ms (60 ms in the control).
-Each region is a --zone. That region's HAProxy has those two as its servers, and checks /readyz, as docs/operations.md advises.
+Each region is a --zone, except in the variant without_zones.
+That region's HAProxy has those two as its servers, and checks /readyz, as docs/operations.md advises.
 Expected: appends through that HAProxy succeed, as they do directly through its gateways."""
 import time
 
-from harness import IS_CONTROL, are_ready, expect, require, run_case, start_members, wait_until
+from harness import IS_CONTROL, VARIANT, are_ready, expect, require, run_case, start_members, wait_until
 from lib_balancer import Producers, start_haproxy
 from lib_delay import delay_connections
 from lib_kafka import create_cluster
 
+VARIANTS = ("with_zones", "without_zones")
 ROUND_TRIP_SECONDS = 0.06 if IS_CONTROL else 0.14
 
 
 def check_distant_region_appends():
     cluster = create_cluster(5)
     distant_gateways = cluster.gateways[3:]
-    for member in cluster.members:
+    for member in [] if VARIANT == "without_zones" else cluster.members:
         member.flags += ["--zone", "distant" if member in distant_gateways else "central"]
     for gateway in distant_gateways:
         delay_connections(gateway, cluster.voters, ROUND_TRIP_SECONDS / 2)
