@@ -105,7 +105,7 @@ func (r *Replica) handleResign(message *Message) {
 	case message.Successor == r.config.Self && r.canLead():
 		r.startCampaign()
 	case message.Successor != NoVoter:
-		r.awaitLeader(yieldDelay)
+		r.awaitLeader(successorTimeout)
 	}
 }
 

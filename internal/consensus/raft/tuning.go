@@ -58,6 +58,9 @@ var electionBackoff = backoff.Policy{Min: electionTimeout, Max: 16 * electionTim
 const (
 	// TransferTimeout bounds how long proposals pause for a transfer that does not complete.
 	TransferTimeout = 500 * time.Millisecond
+	// successorTimeout is how long the other voters wait for the campaign of a named successor. The resignation must
+	// reach it, its vote must become durable, and its request must return, possibly from another region.
+	successorTimeout = maxCandidateDiskDelay + 150*time.Millisecond
 	// maxSlowDrainDuration is how long a slow leader waits for its batches to commit. Behind a
 	// saturated link they can need seconds.
 	maxSlowDrainDuration = 250 * time.Millisecond

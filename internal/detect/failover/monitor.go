@@ -106,6 +106,9 @@ func (m *Monitor) ClearLeader() {
 	m.leader, m.kernel = "", kernelView{}
 }
 
+// ObserveResignation is ClearLeader for a leader that has resigned. The end of its heartbeats is no silence.
+func (m *Monitor) ObserveResignation() { m.leader, m.kernel = "", kernelView{} }
+
 // ObserveSuspicionReport records that gossip accuses the member called name. An accused leader is
 // probed at once; the suspicion report itself is no evidence.
 func (m *Monitor) ObserveSuspicionReport(now clock.Instant, name string) {

@@ -91,7 +91,7 @@ func (p *Policy) compareVoters(slow, alternative raft.VoterID) Comparison {
 		// Loss that both share delays and silences the busier voter more, because it waits for more retransmissions.
 	case hasMorePauses && !isOwnLeadership:
 		comparison.Cause = service.SlowPauses
-	case own.delay > other.getDelayLimit() && p.preferences[alternative] >= p.preferences[slow]:
+	case own.delay > other.getDelayLimit() && !p.isDelayAccepted(comparison):
 		comparison.Cause = service.SlowDelay
 	case own.lossRatio >= max(minLossRatio, lossFactor*other.lossRatio):
 		comparison.Cause = service.SlowPacketLoss
@@ -99,21 +99,25 @@ func (p *Policy) compareVoters(slow, alternative raft.VoterID) Comparison {
 	return comparison
 }
 
-// findAlternative compares slow with the voter of the lowest delay among those that are measurably
-// better and eligible. Those with the fewest failed attempts come first.
+// findAlternative compares slow with the best of the voters that are measurably better and eligible: the one
+// with the fewest failed attempts, then the highest preference, and then the lowest delay.
 func (p *Policy) findAlternative(slow raft.VoterID, isEligible func(raft.VoterID) bool) (best Comparison) {
-	bestDelay := time.Duration(0)
+	var bestRank [3]int64
 	for id := range raft.VoterID(p.voterCount) {
 		comparison := p.compareVoters(slow, id)
 		if comparison.Cause == "" || !isEligible(id) {
 			continue
 		}
-		delay := comparison.alternative.delay
+		attemptCount, preference := 0, 0
 		if p.leading != nil {
-			delay += maxDuration * time.Duration(p.leading.attemptCounts[id])
+			attemptCount = p.leading.attemptCounts[id]
 		}
-		if best.Cause == "" || delay < bestDelay {
-			best, bestDelay = comparison, delay
+		if p.history.getReturnDelay(p.now, id) == 0 {
+			preference = p.preferences[id]
+		}
+		rank := [...]int64{int64(attemptCount), -int64(preference), int64(comparison.alternative.delay)}
+		if best.Cause == "" || slices.Compare(rank[:], bestRank[:]) < 0 {
+			best, bestRank = comparison, rank
 		}
 	}
 	return best

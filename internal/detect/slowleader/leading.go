@@ -36,7 +36,10 @@ type leading struct {
 	retryAt       clock.Instant
 	retryDelay    time.Duration
 
-	preferred preferredTransfer
+	// overloadEndsAt is overloadLifetime after the leader last limited the credit of its members.
+	overloadEndsAt clock.Instant
+	// fitPeriods is indexed by raft.VoterID.
+	fitPeriods [raft.MaxVoters]fitPeriod
 }
 
 func (l *leading) recordOwnPause(now clock.Instant, pause time.Duration) {
@@ -84,7 +87,7 @@ func (p *Policy) Decide(canSucceed func(raft.VoterID) bool) Comparison {
 		return Comparison{}
 	}
 	l.latest, l.latestAt, l.slowSince = current, p.now, min(l.slowSince, p.now)
-	if p.load.isCPUBound(current.Cause) || p.GetHoldDown() > 0 {
+	if p.load.isCPUBound(current.Cause) || p.isHeldDown(p.self) {
 		l.eligibleSince, l.requested = clock.Never, Comparison{}
 		return Comparison{}
 	}
@@ -153,7 +156,7 @@ func (p *Policy) FindWaitReason() (Comparison, WaitReason) {
 	switch l := p.leading; {
 	case l == nil || l.slowSince > p.now.Add(-minReportedDuration):
 		return Comparison{}, WaitReasonNone
-	case p.GetHoldDown() > 0:
+	case p.isHeldDown(p.self):
 		return l.latest, WaitReasonHoldDown
 	case p.load.isCPUBound(l.latest.Cause):
 		return l.latest, WaitReasonCPUBound

@@ -38,13 +38,16 @@ type Policy struct {
 	// holdDownTerm orders the hold-downs. If voters took the latest end instead, each probe's transit would extend it.
 	holdDownTerm   event.Term
 	holdDownEndsAt clock.Instant
+	// holdDownVoter is the slow leader that began the hold-down, or raft.NoVoter if that is unknown.
+	holdDownVoter raft.VoterID
+	history       history
 
 	probes []Probe
 }
 
 // NewPolicy returns a Policy without measurements.
 func NewPolicy(self raft.VoterID, voterCount int, now clock.Instant) *Policy {
-	p := &Policy{self: self, voterCount: voterCount, now: now, tickedAt: now, resumedAt: now}
+	p := &Policy{self: self, voterCount: voterCount, now: now, tickedAt: now, resumedAt: now, holdDownVoter: raft.NoVoter, history: newHistory()}
 	for id := range raft.VoterID(voterCount) {
 		if id != self {
 			p.peerIDs = append(p.peerIDs, id)
@@ -59,7 +62,9 @@ func NewPolicy(self raft.VoterID, voterCount int, now clock.Instant) *Policy {
 func (p *Policy) Tick(now clock.Instant, usage CPUUsage) (hasReported bool) {
 	p.advanceTime(now)
 	p.load.recordTick(now.Sub(p.tickedAt), usage)
-	p.tickedAt = now
+	if p.tickedAt = now; usage.IsOverloaded && p.leading != nil {
+		p.leading.overloadEndsAt = now.Add(overloadLifetime)
+	}
 	paddingBytes := p.tickLoadTest()
 	if hasReported = now >= p.probeAt; hasReported {
 		p.probeAt = now.Add(ProbeInterval - raft.TickInterval/2)
@@ -102,7 +107,7 @@ func (p *Policy) newUrgentProbe(to raft.VoterID) Probe {
 func (p *Policy) Step(now clock.Instant, probe *Probe) {
 	p.advanceTime(now)
 	if probe.HoldDownTerm > p.holdDownTerm {
-		p.holdDownTerm, p.holdDownEndsAt = probe.HoldDownTerm, now.Add(min(probe.HoldDown, HoldDownDuration))
+		p.setHoldDown(probe.HoldDownTerm, min(probe.HoldDown, HoldDownDuration))
 	}
 	if probe.IsUrgent {
 		if probe.LoadTestBytesPerSecond > 0 {
@@ -144,14 +149,28 @@ func (p *Policy) GetMinRoundTrip(id raft.VoterID) time.Duration { return p.peers
 
 // StartHoldDown records that the leader of term has left because it was slow, and tells the other voters.
 func (p *Policy) StartHoldDown(term event.Term) {
-	p.holdDownTerm, p.holdDownEndsAt = term, p.now.Add(HoldDownDuration)
+	p.setHoldDown(term, HoldDownDuration)
 	for _, id := range p.peerIDs {
 		p.probes = append(p.probes, p.newUrgentProbe(id))
 	}
 }
 
-// ExtendHoldDown makes this voter's hold-down last until at least end.
-func (p *Policy) ExtendHoldDown(end clock.Instant) { p.holdDownEndsAt = max(p.holdDownEndsAt, end) }
+func (p *Policy) setHoldDown(term event.Term, duration time.Duration) {
+	p.holdDownTerm, p.holdDownEndsAt, p.holdDownVoter = term, p.now.Add(duration), p.history.findLeader(term)
+}
 
-// GetHoldDown returns how long no slow leader may transfer, or 0.
+// ExtendHoldDown makes this voter's hold-down last until at least end. An extension applies to all voters.
+func (p *Policy) ExtendHoldDown(end clock.Instant) {
+	if end > p.holdDownEndsAt {
+		p.holdDownEndsAt, p.holdDownVoter = end, raft.NoVoter
+	}
+}
+
+// isHeldDown reports whether voter id may neither leave as slow nor take over for its preference. A voter that is more
+// preferred than the slow leader is exempt from both. Each further hold-down then exempts fewer voters, so transfers cannot cycle.
+func (p *Policy) isHeldDown(id raft.VoterID) bool {
+	return p.GetHoldDown() > 0 && (p.holdDownVoter == raft.NoVoter || p.preferences[id] <= p.preferences[p.holdDownVoter])
+}
+
+// GetHoldDown returns the rest of the hold-down, or 0.
 func (p *Policy) GetHoldDown() time.Duration { return max(0, p.holdDownEndsAt.Sub(p.now)) }

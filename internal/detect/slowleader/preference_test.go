@@ -54,7 +54,7 @@ func TestPreferredTransferWaitsForTheHoldDownAndBacksOff(t *testing.T) {
 	h.policies[0].StartHoldDown(1)
 	_, firstDelay := h.runUntilPreferredTransfer(2*HoldDownDuration, admitAll)
 	successor, secondDelay := h.runUntilPreferredTransfer(time.Minute, admitAll)
-	if successor != 1 || firstDelay < HoldDownDuration || secondDelay < minPreferredDuration+preferredRetryBackoff.Min {
+	if successor != 1 || firstDelay < HoldDownDuration || secondDelay < minPreferredDuration+returnBackoff.Min {
 		t.Errorf("the attempts came after %v and a further %v, and the second chose %d", firstDelay, secondDelay, successor)
 	}
 }

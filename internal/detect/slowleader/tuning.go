@@ -87,8 +87,17 @@ const (
 // retryBackoff separates the attempts of one leader. A load test costs bandwidth, and a transfer that fails pauses appends.
 var retryBackoff = backoff.Policy{Min: time.Second, Max: time.Minute}
 
-// minPreferredDuration keeps leadership away from a zone that has only just returned.
-const minPreferredDuration = 5 * time.Second
+// Preferences.
+const (
+	// minPreferredDuration keeps leadership away from a zone that has only just returned.
+	minPreferredDuration = 5 * time.Second
+	// maxAcceptedDelay is the most delay that a preference accepts as distance.
+	maxAcceptedDelay = 300 * time.Millisecond
+	// overloadLifetime bridges the moments in which an overloaded leader has worked off its backlog.
+	overloadLifetime = time.Second
+	// failureLifetime is how long after its last failure a voter keeps its returnBackoff.
+	failureLifetime = 3 * HoldDownDuration
+)
 
-// preferredRetryBackoff is added to it after each transfer that has failed.
-var preferredRetryBackoff = backoff.Policy{Min: 5 * time.Second, Max: 5 * time.Minute}
+// returnBackoff is added to minPreferredDuration for a voter that has failed to take over, or has failed twice as the leader.
+var returnBackoff = backoff.Policy{Min: 10 * time.Second, Max: HoldDownDuration}

@@ -59,6 +59,10 @@ type Effects struct {
 	LeaderProbeTarget       raft.VoterID
 }
 
+func (e *Effects) hasNotice(kind raft.NoticeKind) bool {
+	return slices.ContainsFunc(e.Notices, func(notice raft.Notice) bool { return notice.Kind == kind })
+}
+
 // NewConsensus starts a voter from what its disk holds. names is indexed by raft.VoterID.
 func NewConsensus(config raft.Config, names []string, now clock.Instant, image raft.DiskImage) *Consensus {
 	paths := pathcheck.NewMonitor(now)
@@ -125,7 +129,7 @@ func (c *Consensus) TakeEffects(now clock.Instant) *Effects {
 	effects.IsAnnouncementDue = current.Term != previous.Term || current.Leader != previous.Leader ||
 		current.IsServing != previous.IsServing || current.IsCommitStalled != previous.IsCommitStalled ||
 		current.IsServing && current.IsLinkCongested != previous.IsLinkCongested
-	c.updateMonitor(now, previous)
+	c.updateMonitor(now, effects)
 	c.updatePolicy(effects)
 	effects.HasNewLeaderProbeTarget, effects.LeaderProbeTarget, c.hasNewLeaderProbeTarget = c.hasNewLeaderProbeTarget, c.leaderProbeTarget, false
 	return effects

@@ -35,8 +35,12 @@ func (c *Consensus) ReportDisconnect(now clock.Instant, id raft.VoterID, nonce r
 //  1. The leader exits. Its port refuses the probe connections, and the replica suspects it.
 //  2. A message that was still in a socket arrives, and the replica follows that leader again.
 //  3. No further heartbeat follows, so the voter refuses pre-votes for the whole pause timeout.
-func (c *Consensus) updateMonitor(now clock.Instant, previous *raft.Summary) {
-	current := &c.Summary
+func (c *Consensus) updateMonitor(now clock.Instant, effects *Effects) {
+	previous, current := &effects.Previous, &c.Summary
+	if effects.hasNotice(raft.NoticeLeaderResigned) {
+		c.Monitor.ObserveResignation()
+		c.setLeaderProbeTarget(raft.NoVoter)
+	}
 	if current.Term != previous.Term || current.Phase != previous.Phase {
 		c.Monitor.ClearLeader()
 		c.setLeaderProbeTarget(raft.NoVoter)

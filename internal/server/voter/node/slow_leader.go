@@ -34,6 +34,12 @@ func (c *Consensus) applyMeasurements(now clock.Instant) {
 
 func (c *Consensus) updatePolicy(effects *Effects) {
 	current := &c.Summary
+	if effects.hasNotice(raft.NoticeSuccessorNamed) || effects.hasNotice(raft.NoticeTransferred) {
+		c.Policy.ObserveTransfer()
+	}
+	if current.Leader != raft.NoVoter {
+		c.Policy.ObserveLeader(current.Term, current.Leader)
+	}
 	if c.isTransferringAsSlow && !current.IsTransferring {
 		if c.isTransferringAsSlow = false; !current.IsServing {
 			c.Policy.StartHoldDown(effects.Previous.Term)
