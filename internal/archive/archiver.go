@@ -81,7 +81,7 @@ type Archiver struct {
 	listedCatalog atomic.Pointer[Catalog]
 	isRegistered  atomic.Bool
 	manifest      atomic.Pointer[confirmedManifest]
-	manifestWatch manifestWatch
+	otherLeaders  leaderWatch
 	successors    *SuccessorTracker
 	repairer      *repairer
 	// isSuccessionAnnounced means that this process has told the parent that it is superseded.

@@ -26,7 +26,7 @@ func (c *Checkpointer) runDeletions(ctx context.Context) {
 		}
 		err := c.deleteReplacedObjects(ctx, record, gracePeriod)
 		if ctx.Err() == nil {
-			c.deletionFailure.recordResult(c.archiver.config.Logger, err)
+			c.deletionFailure.recordResult(c.archiver.config.Logger, omitUndecidedLeader(err))
 		}
 		if err == nil {
 			passTime = time.Now()

@@ -30,40 +30,21 @@ type deleter struct {
 func (a *Archiver) runDeletions(ctx context.Context) {
 	d := deleter{Archiver: a, finishedLimits: map[event.ClusterID]event.Index{}}
 	var finishedIndex event.Index
-	// watched stays until its wait has ended, because a retention may expire further batches more often than that.
-	var watched event.LogPosition
 	var retryDelay time.Duration
 	for notify.Sleep(ctx, max(retryDelay, deletionPollInterval)) {
 		var err error
-		if watched.Index <= finishedIndex {
-			watched = a.getLedger().Expired.Last
-		}
-		if expired := watched; expired.Index > finishedIndex && a.isLeader() {
-			var isDue bool
-			if isDue, err = d.watchManifest(ctx, expired.Index); !isDue && err == nil {
-				retryDelay = 0
-				continue
-			} else if isDue {
-				if watched, err = (event.LogPosition{}), d.deleteExpiredObjects(ctx, expired); err == nil {
-					finishedIndex = expired.Index
-				}
+		if expired := a.getLedger().Expired.Last; expired.Index > finishedIndex && a.isLeader() {
+			if err = d.deleteExpiredObjects(ctx, expired); err == nil {
+				finishedIndex = expired.Index
 			}
 		}
 		if retryDelay = deletionBackoff.GetDelay(retryDelay); err == nil {
 			retryDelay = 0
 		}
 		if ctx.Err() == nil {
-			a.deletionFailure.recordResult(a.config.Logger, err)
+			a.deletionFailure.recordResult(a.config.Logger, omitUndecidedLeader(err))
 		}
 	}
-}
-
-// watchManifest reports whether no running copy of this cluster needs the objects through expiredIndex. runManifestUpdates writes that expiry.
-func (d deleter) watchManifest(ctx context.Context, expiredIndex event.Index) (isDue bool, _ error) {
-	if err := d.confirmManifest(ctx, d.getRecord().Catalog, 0); err != nil {
-		return false, err
-	}
-	return d.manifestWatch.isUncontested(expiredIndex, time.Now())
 }
 
 // deleteExpiredObjects also fails if another cluster keeps objects alive, unless that is the parent of this rehearsal.
@@ -77,7 +58,7 @@ func (d deleter) deleteExpiredObjects(ctx context.Context, expired event.LogPosi
 		return err
 	}
 	clusterID, catalog := d.voter.GetClusterID(), d.getRecord().Catalog
-	if survey.FindCluster(clusterID).ExpiredIndex < expired.Index {
+	if survey.FindCluster(clusterID).ExpiredIndex != expired.Index {
 		return fmt.Errorf("the manifest does not state the expiry of batch %d yet", expired.Index)
 	}
 	var writerIDs []event.ClusterID
@@ -88,9 +69,6 @@ func (d deleter) deleteExpiredObjects(ctx context.Context, expired event.LogPosi
 	}
 	var blockage error
 	deletions, deletedIndex := survey.SelectDeletions(clusterID, writerIDs), expired.Index
-	for i := range deletions {
-		deletions[i].Limit = min(deletions[i].Limit, expired.Index)
-	}
 	if slices.ContainsFunc(deletions, d.isUnfinished) {
 		if err := d.checkOtherHistories(ctx); err != nil {
 			return err

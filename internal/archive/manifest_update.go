@@ -39,7 +39,6 @@ func (a *Archiver) confirmManifest(ctx context.Context, catalog Catalog, maxAge 
 	clusterID := a.voter.GetClusterID()
 	manifest, err := a.reader.ReadManifest(ctx, clusterID)
 	if err == nil {
-		a.manifestWatch.observeManifest(manifest, manifestProgress{a.getLedger().Expired.Last.Index, a.voter.GetLeadership().Commit.EndOffset}, time.Now())
 		a.manifest.Store(&confirmedManifest{clusterID: clusterID, lastObject: manifest.LastObject, time: time.Now()})
 		return nil
 	}
@@ -109,6 +108,9 @@ func (a *Archiver) runManifestUpdates(ctx context.Context) {
 		}
 		written, dueTime = current, time.Now().Add(a.config.getManifestInterval())
 		err := a.updateManifest(ctx)
+		if err == nil {
+			err = a.writeLeaderRecord(ctx)
+		}
 		if err != nil {
 			dueTime = time.Now().Add(uploadRetryDelay)
 		}

@@ -33,9 +33,12 @@ type historyConflict struct {
 	time        time.Time
 }
 
-// checkOtherHistories precedes every deletion. It fails if a copy of this cluster has uploaded another log under the same ID.
+// checkOtherHistories precedes every deletion. It fails if a copy of this cluster runs, or has uploaded another log, under the same ID.
 // That copy needs the common objects and has no manifest of its own, and nothing shows which of the two is the original.
 func (a *Archiver) checkOtherHistories(ctx context.Context) error {
+	if err := a.checkOtherLeaders(ctx); err != nil {
+		return err
+	}
 	clusterID, own := a.voter.GetClusterID(), a.getRecord().Catalog
 	var releaseKeys []string
 	if err := a.config.Store.ListKeys(ctx, getReleaseDirectory(clusterID), func(key string) { releaseKeys = append(releaseKeys, key) }); err != nil {

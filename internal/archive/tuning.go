@@ -135,11 +135,6 @@ const (
 
 // Deletions.
 const (
-	// watchedManifestIntervalCount is how many intervals an expiry must stay in the manifest before the first deletion.
-	watchedManifestIntervalCount = 2
-	maxWatchDoublingCount        = 6
-	// maxLateManifestCount is how many outdated manifests a leader attributes to its own cluster's lagging voters, and does not warn of.
-	maxLateManifestCount = 2
 	// deletionPollInterval is how soon the leader acts on the end of a grace period.
 	deletionPollInterval = 500 * time.Millisecond
 	// maxConcurrentDeletions deletes a year of the largest objects in three hours, at 50 ms for each.

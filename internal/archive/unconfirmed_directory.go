@@ -10,12 +10,13 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
-// A single voter's own registration proves nothing: a new directory may be a mount point whose file system is not mounted yet.
+// A single voter's own registration proves nothing: a new directory may be a mount point whose file system is not mounted yet,
+// or a container's bind mount of one.
 // The voter uploads to such a directory, but marks it, and removes nothing while the marker exists. The marker is in the
 // directory itself, so a later start without the mount finds it again.
 
-const unconfirmedText = "This directory was no mount point when the only voter first used it, so that voter keeps all its events.\n" +
-	"Delete this file if no file system will be mounted over this archive.\n"
+const unconfirmedText = "The only voter cannot tell whether this directory is on the intended file system, so it keeps all its events.\n" +
+	"Delete this file if it is.\n"
 
 func getUnconfirmedKey(clusterID event.ClusterID) string {
 	return path.Join(clusterID.String(), "unconfirmed")
@@ -28,7 +29,7 @@ func (a *Archiver) isOnlyWriterOfDirectory() bool {
 // markUnconfirmedDirectory precedes a registration that no object of this log justifies.
 func (a *Archiver) markUnconfirmedDirectory(ctx context.Context) error {
 	writer := a.newWriter(a.voter.GetClusterID())
-	if !a.isOnlyWriterOfDirectory() || a.config.IsMountPoint() || writer.checkRegistrations(ctx) == nil {
+	if !a.isOnlyWriterOfDirectory() || writer.checkRegistrations(ctx) == nil {
 		return nil
 	}
 	return writer.putText(ctx, getUnconfirmedKey(writer.ClusterID), unconfirmedText)
@@ -46,13 +47,17 @@ func (a *Archiver) checkDirectoryConfirmed(ctx context.Context) error {
 		return err
 	}
 	return fmt.Errorf("this voter keeps events beyond --local-window, because the archive %s may be a mount point that is not mounted; "+
-		"mount its file system, or else delete the file %s/%s", a.config.Store, a.config.Store, key)
+		"once it is on the intended file system, delete the file %s/%s", a.config.Store, a.config.Store, key)
 }
 
-// registerInLateMount accepts a file system that was mounted over a marked directory. This voter then has every event, and writes the objects again.
+// registerInLateMount accepts a file system that was mounted over a marked directory. This voter then has every event that is not expired, and writes the objects again.
 func (a *Archiver) registerInLateMount(ctx context.Context) error {
-	if !a.isOnlyWriterOfDirectory() || a.voter.GetBase().Index > 0 || !a.config.IsMountPoint() || a.newWriter(a.voter.GetClusterID()).checkRegistrations(ctx) == nil {
+	if !a.isOnlyWriterOfDirectory() || a.voter.GetBase().Index > a.getLedger().Expired.Last.Index ||
+		!a.config.IsMountPoint() || a.newWriter(a.voter.GetClusterID()).checkRegistrations(ctx) == nil {
 		return nil
+	}
+	if err := a.markUnconfirmedDirectory(ctx); err != nil {
+		return err
 	}
 	return a.registerVoter(ctx)
 }

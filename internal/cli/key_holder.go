@@ -86,3 +86,16 @@ func (f *connectionFlags) signKeyHolderToken(newClaims func(ownClaims auth.Claim
 	}
 	return ""
 }
+
+// fetchInspectionReport is fetchReport for an action of bindKeyHolderClient. It makes that repeat the action with the signing key if any voter needs it.
+func (f *connectionFlags) fetchInspectionReport(ctx context.Context, cluster *client.Client) (clusterReport, error) {
+	report, err := fetchReport(ctx, cluster, f.timeout)
+	if err == nil && report.hasVoterWithoutTokenList() && f.keyHolderToken == "" && f.signKeyHolderToken(newInspectionClaims) != "" {
+		err = client.ErrNoQuorum
+	}
+	return report, err
+}
+
+func (r clusterReport) hasVoterWithoutTokenList() bool {
+	return slices.ContainsFunc(r.Voters, func(voter voterReport) bool { return voter.lacksTokenList })
+}

@@ -45,11 +45,11 @@ attestation can lose acknowledged events.`,
 
 func (o *recoverOptions) run(command *cobra.Command, cluster *client.Client, _ []string) error {
 	ctx, output := command.Context(), command.OutOrStdout()
-	report, err := fetchReport(ctx, cluster, o.connection.timeout)
+	report, err := o.connection.fetchInspectionReport(ctx, cluster)
 	// Just after a majority has started, some of its voters have yet to fetch the others' revocations.
 	for deadline := time.Now().Add(auth.StartupTimeout); err == nil && time.Now().Before(deadline) &&
-		slices.ContainsFunc(report.Voters, func(voter voterReport) bool { return voter.lacksTokenList }) && notify.Sleep(ctx, formationPollInterval); {
-		report, err = fetchReport(ctx, cluster, o.connection.timeout)
+		report.hasVoterWithoutTokenList() && notify.Sleep(ctx, formationPollInterval); {
+		report, err = o.connection.fetchInspectionReport(ctx, cluster)
 	}
 	if err != nil {
 		return err

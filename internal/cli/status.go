@@ -25,7 +25,7 @@ func newStatusCommand() *cobra.Command {
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of tables")
 	command.RunE = connection.bindInspectionClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
-		report, err := fetchReport(command.Context(), cluster, connection.timeout)
+		report, err := connection.fetchInspectionReport(command.Context(), cluster)
 		if err != nil {
 			return err
 		}

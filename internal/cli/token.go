@@ -113,7 +113,9 @@ It fails if the archive does not have the revocation within --timeout.`,
 		} else {
 			fmt.Fprintf(command.OutOrStdout(), "Revoked the token %s with ID %s.\n", escapeText(record.Name), record.ID)
 		}
-		if archiveError != nil {
+		if errors.Is(archiveError, tokenstore.ErrArchiveUnchecked) {
+			fmt.Fprintf(command.ErrOrStderr(), "Note: %v.\n", archiveError)
+		} else if archiveError != nil {
 			return fmt.Errorf("every member refuses the token, but a restore from the archive may not: %w; "+
 				"see `quorlog status` for the archive's state, and repeat this command until it succeeds", archiveError)
 		}

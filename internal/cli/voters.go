@@ -41,7 +41,7 @@ func newVoterListCommand() *cobra.Command {
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
 	command.RunE = connection.bindInspectionClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
-		report, assignments, err := fetchAssignments(command.Context(), cluster, connection.timeout)
+		report, assignments, err := takeAssignments(connection.fetchInspectionReport(command.Context(), cluster))
 		if err != nil {
 			return err
 		}
@@ -96,8 +96,8 @@ func mergeAssignments(voters []voterReport) service.VoterAssignments {
 	return seeded
 }
 
-func fetchAssignments(ctx context.Context, cluster *client.Client, timeout time.Duration) (clusterReport, service.VoterAssignments, error) {
-	report, err := fetchReport(ctx, cluster, timeout)
+// takeAssignments takes the results of fetchReport.
+func takeAssignments(report clusterReport, err error) (clusterReport, service.VoterAssignments, error) {
 	assignments := report.Assignments
 	if err == nil && len(assignments) == 0 {
 		err = errors.New("no reachable voter states the assignments; start the voters, or upgrade them if they run v0.3.0")
@@ -157,7 +157,7 @@ interrupted, run it again: the copy continues where it stopped.`,
 func (a *voterAssignment) run(command *cobra.Command, cluster *client.Client, arguments []string) error {
 	ctx, name := command.Context(), arguments[0]
 	a.cluster, a.output = cluster, command.ErrOrStderr()
-	_, assignments, err := fetchAssignments(ctx, cluster, a.connection.timeout)
+	_, assignments, err := takeAssignments(fetchReport(ctx, cluster, a.connection.timeout))
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,14 @@
 # loss-3033: a clone without a fork deleted the objects of an idle original
 
-An independent model tester found it at `26864944`. Before a deletion, the leader looked only for another log's objects, and an idle original uploads none. It does rewrite the manifest.
+An independent model tester found it. Before a deletion, the leader looked only for another log's objects, and an idle original uploads none.
 
-The leader now waits until the manifest has stated the expiry for several intervals. A manifest whose expiry or end is below what was read an interval earlier is another writer's.
-Each such manifest doubles the wait, up to 128 intervals, because a busy clone's own writes hide most of the original's.
+The first fix watched the shared manifest for writes that were behind this cluster. A tester broke it in both directions. A slow write of the cluster's own passed for a copy's ([hang-3507](hang-3507-slow-manifest-blames-a-copy.md)),
+and a clone's writes hid the original's ([loss-3508](loss-3508-clone-with-shorter-interval.md)). One key cannot show who has written it.
 
-The first design restarted its wait at each new expiry, so a retention could have starved it. The deleter now keeps one expiry until its wait has ended.
-An objection that the original writes would outlast its stop, but a released original writes none, and rehearsals of upgrades are a common use of clones.
+Each leader now rewrites a record under a key of its own process, which states its interval. Before it deletes log objects or checkpoints, a leader lists the others' records.
+It waits until each has missed two updates, by its own monotonic clock, and then deletes that record. If one keeps changing, it warns.
 
-The cost: objects are deleted about four manifest intervals later, which is four minutes by default. An original that is stopped and has uploaded nothing still leaves no sign; the clone is then the cluster after a move.
+The cost: one more write in each interval, and the first deletion after a change of leader waits two intervals.
+An original that runs v0.4.0, or is stopped, and has uploaded nothing still leaves no sign. The clone is then the cluster after a move.
 
-Tests: `unforked_clone_deletes_objects_of_idle_original`, `TestDeletionWaitsWhileAnotherClusterRewritesTheManifest`.
+Tests: `unforked_clone_deletes_objects_of_idle_original`, `TestRecordOfAnotherLeaderBlocksDeletionsUntilItMissesTwoUpdates`.

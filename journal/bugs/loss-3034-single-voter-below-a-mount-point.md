@@ -6,11 +6,12 @@ An independent model tester found it at `26864944`. It then removed its segments
 |---|---|
 | Refuse a directory that is no mount point | It would stop every single voter with a plain directory, also those of earlier releases. |
 | Require a mount point only for the first removal | A later start without the mount finds the hidden manifest, and trusts it. |
-| Mark the directory | Chosen. |
+| Mark a directory that is no mount point | A container's volume always is one ([loss-3505](loss-3505-bind-mount-of-unmounted-directory.md)). |
+| Mark every new directory | Chosen. |
 
-At its first registration in a directory that is no mount point, the voter writes `CLUSTER_ID/unconfirmed`. It uploads as before, but removes nothing while that file exists, and says so once the window is full.
-A file system that is mounted later has no marker. The voter accepts it while it still has every event, and writes the objects again. Existing archives have no marker, and work as before.
+At its first registration in a directory, the voter writes `CLUSTER_ID/unconfirmed`. It uploads as before, but removes nothing while that file exists, and says so once the window is full.
+The voter accepts a file system that is mounted later while it still has every event, marks it too, and writes the objects again. Existing archives have no marker, and work as before.
 
-The cost: the operator of a new single voter with a plain directory deletes one file.
+The cost: the operator of a new single voter with a directory deletes one file.
 
 Test: `single_voter_archives_below_mount_point`.

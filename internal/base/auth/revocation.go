@@ -130,6 +130,9 @@ func (a *Authenticator) AddRevocations(ids []TokenID) {
 // RecordMajorityList states that AddRevocations has got the lists of a majority of the voters.
 func (a *Authenticator) RecordMajorityList() { a.revocations.merged.set() }
 
+// HasMajorityList reports whether RecordMajorityList or RenewLease has been called.
+func (a *Authenticator) HasMajorityList() bool { return a.revocations.merged.isSet() }
+
 // ListRevocations returns the revoked IDs in any order.
 func (a *Authenticator) ListRevocations() []TokenID {
 	a.mutex.Lock()

@@ -32,16 +32,30 @@ func (a Admin) PutRecord(ctx context.Context, record Record) error {
 	return err
 }
 
+// ErrArchiveUnchecked is the result of WaitUntilArchived if all voters that answer are below wire version 5.
+var ErrArchiveUnchecked = errors.New("the voters run an earlier release, which cannot tell whether an archive has the revocation")
+
 // WaitUntilArchived returns nil once the cluster's archive, if any, has the record of the token with id.
-func (a Admin) WaitUntilArchived(ctx context.Context, id auth.TokenID) error {
-	for {
-		_, err := a.callAnyVoter(ctx, kindCheckArchived, id[:], wire.OldestVersion)
-		if errors.Is(err, problem.InvalidRequest) {
-			return nil // A voter below wire version 5 cannot tell.
-		} else if !errors.Is(err, problem.Lagging) || !notify.Sleep(ctx, retryBackoff.Max) {
-			return err
+func (a Admin) WaitUntilArchived(ctx context.Context, id auth.TokenID) (failure error) {
+	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, retryBackoff.Max) {
+		hasOldVoter := false
+		for _, address := range a.VoterAddresses {
+			_, err := a.callVoter(ctx, address, kindCheckArchived, id[:], wire.OldestVersion)
+			code, isAnswer := errors.AsType[problem.Code](err)
+			switch {
+			case err == nil:
+				return nil
+			case code == problem.InvalidRequest:
+				hasOldVoter = true
+			case isAnswer || failure == nil:
+				failure = err
+			}
+		}
+		if hasOldVoter && !errors.As(failure, new(problem.Code)) {
+			return ErrArchiveUnchecked
 		}
 	}
+	return failure
 }
 
 // ListRecords returns the records, sorted by ID.

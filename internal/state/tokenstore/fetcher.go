@@ -93,8 +93,10 @@ func (s *Subscriber) fetchFromVoter(ctx context.Context, address string, replyTi
 			s.applyUpdate(startTime, update)
 			return nil
 		}
-		if !s.applyUnconfirmedList(conn.Peer().Name, update.revokedIDs) {
-			return errMinorityOfLists // Requests need the next voter's list sooner than this one's confirmation.
+		// Requests need the next voter's list sooner than this one's confirmation. The next round waits for that, in case only a minority is reachable.
+		isNew := !slices.Contains(s.mergedVoterNames, conn.Peer().Name)
+		if !s.applyUnconfirmedList(conn.Peer().Name, update.revokedIDs) && isNew {
+			return errMinorityOfLists
 		}
 	}
 }
@@ -105,9 +107,8 @@ func (s *Subscriber) applyUnconfirmedList(voterName string, revokedIDs []auth.To
 		s.mergedVoterNames = append(s.mergedVoterNames, voterName)
 	}
 	authenticator := s.Dialer.Identity.Authenticator
-	hasMajority = authenticator.HasConfirmedRevocations() || 2*len(s.mergedVoterNames) > max(s.CountVoters(), len(s.ListVoters()))
-	if hasMajority {
+	if 2*len(s.mergedVoterNames) > max(s.CountVoters(), len(s.ListVoters())) {
 		authenticator.RecordMajorityList()
 	}
-	return hasMajority
+	return authenticator.HasMajorityList()
 }

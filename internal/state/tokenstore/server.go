@@ -94,7 +94,8 @@ func (s *Server) serveRequest(ctx context.Context, conn *transport.Conn, request
 
 func (s *Server) sendRevocations(ctx context.Context, conn *transport.Conn) error {
 	defer time.AfterFunc(confirmationDelay, func() {
-		if !s.isWaitingForPeerList() {
+		// The copy of one peer's list must not count as a second voter's.
+		if !s.isWaitingForPeerList() && (s.HasIntactLog || s.Authenticator.HasMajorityList()) {
 			s.applyReplica()
 			_ = conn.Send(kindUnconfirmedIDs, encodeIDs(s.Authenticator.ListRevocations()))
 		}

@@ -1,7 +1,9 @@
 """Block-level clones of a cluster. A copy at other addresses never runs, so these run at the addresses of the stopped original."""
+import os
 import signal
+from pathlib import Path
 
-from harness import Cluster, clone_directory, start_members, stop_members
+from harness import QUORLOG, Cluster, clone_directory, run_required, start_members, start_process, stop_members, wait_until
 
 
 def create_clone(cluster, name="clone", voter_flags=()):
@@ -25,3 +27,14 @@ def run_drill(cluster, event_count=20, transfer_count=0, voter_flags=()):
     clone.voters[0].append_events("drill", event_count)
     stop_members(clone.voters, signal.SIGTERM)
     return clone
+
+
+def create_isolated_executable():
+    """Return a script that runs quorlog in another network namespace."""
+    holder = start_process("namespace.log", "unshare", "--net", "sleep", "600")
+    wait_until(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != os.readlink("/proc/self/ns/net"), "the network namespace")
+    run_required("nsenter", "--target", holder.pid, "--net", "ip", "link", "set", "lo", "up")
+    path = Path("isolated-quorlog").resolve()
+    path.write_text(f'#!/bin/sh\nexec nsenter --target {holder.pid} --net "{QUORLOG}" "$@"\n')
+    path.chmod(0o755)
+    return path
