@@ -56,7 +56,7 @@ func (s *server) awaitBatch(ctx context.Context, pending *pendingBatch) error {
 	if err := applyStep(pending.run, (*kafkaproducer.Run).CheckChain); err != nil {
 		return err
 	}
-	refusal := <-pending.outcome
+	refusal := s.awaitOutcome(pending)
 	if refusal == nil {
 		pending.result.SettledCount = len(pending.appends)
 		for i, receipt := range pending.receipts {
@@ -151,7 +151,7 @@ func (s *server) refuseReusedSequence(ctx context.Context, pending *pendingBatch
 func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refusal error) error {
 	switch first := pending.appends[0]; {
 	case errors.Is(refusal, problem.RequestIDConflict):
-		// kafkajs and sarama stamp records anew for a retry.
+		// Equal records with other timestamps are new ones, as after franz-go has restarted its sequences, unless the client stamps its retries anew.
 		retried := &resend{request: first}
 		if err := s.compareResends(ctx, []*resend{retried}); errors.Is(err, problem.NotFound) {
 			// The leader has found an overlap with a batch that ends at another sequence.
@@ -159,7 +159,7 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 		} else if err != nil {
 			return err
 		}
-		if retried.isEqual && !pending.quirks.has(quirkRestartsSequences) {
+		if retried.isEqual && pending.quirks.has(quirkRestampsRetries) {
 			pending.receipts[0] = retried.stored
 			return nil
 		}

@@ -29,10 +29,14 @@ type pendingBatch struct {
 	run         *runOwner
 	// omitsAnswer means that the request has acks=0.
 	omitsAnswer bool
+	// startTime is that of the batch's request.
+	startTime time.Time
 	// quirks are those of the batch's request.
 	quirks quirkSet
 	// isFenced is kafkastate.Location.IsFenced.
 	isFenced bool
+	// isSplitDelayed means that a pause refuses the batch if it has request IDs. See checkPausedProduce.
+	isSplitDelayed bool
 	// err is the answer to a batch that has failed. The responder may set it too.
 	err error
 
@@ -168,6 +172,9 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 	if err := c.checkExpectedVersions(ctx, received, pending.appends); err != nil {
 		return err
 	}
+	if pending.plan.IsSplit && pending.isSplitDelayed {
+		return errDelayedByPause
+	}
 	if err := c.checkOrder(pending); err != nil {
 		return err
 	}
@@ -252,7 +259,9 @@ func (c *connection) startAppend(ctx context.Context, produce *pendingProduce, p
 	charge, err := c.chargeAppend(ctx, request.Size()+appendOverheadBytes, usesSplitWindow)
 	if err == nil {
 		// This follows every wait of the append: for its quota, its memory, its producer's entry and the windows.
-		err = produce.received.grant.RequireLease()
+		if err = produce.received.grant.RequireLease(); err != nil && pending.omitsAnswer {
+			err = c.awaitLease(ctx, produce.received, produce.received.grant.RequireLease)
+		}
 	}
 	var position chain.Position
 	if err == nil {

@@ -57,8 +57,8 @@ const (
 	quirkStallsAfterThrottle
 	// quirkWrapsEpochs means that a producer keeps its ID after its last epoch. Others ask for a new one. See epoch_wrap.go.
 	quirkWrapsEpochs
-	// quirkRestartsSequences means that a producer can return to sequence 0 within an epoch, and that its retries keep their timestamps.
-	quirkRestartsSequences
+	// quirkRestampsRetries means that the records of a retry may have new timestamps.
+	quirkRestampsRetries
 )
 
 func (q quirkSet) has(quirk quirkSet) bool { return q&quirk != 0 }
@@ -133,10 +133,13 @@ var quirkTable = []struct {
 	{"sarama", quirkRetriesUnknownTopic, func(f *clientFingerprint) bool {
 		return f.softwareName == saramaSoftwareName
 	}},
+	{"sarama, and kafkajs, which names no software", quirkRestampsRetries, func(f *clientFingerprint) bool {
+		return f.softwareName == saramaSoftwareName || f.softwareName == ""
+	}},
 	{"franz-go and sarama", quirkStaysWithReplica, func(f *clientFingerprint) bool {
 		return f.softwareName == franzSoftwareName || f.softwareName == saramaSoftwareName
 	}},
-	{"franz-go", quirkNeedsListedReplica | quirkIgnoresCoordinatorAddress | quirkRestartsSequences, func(f *clientFingerprint) bool {
+	{"franz-go", quirkNeedsListedReplica | quirkIgnoresCoordinatorAddress, func(f *clientFingerprint) bool {
 		return f.softwareName == franzSoftwareName
 	}},
 	{"segmentio/kafka-go", quirkMayBeKafkaGo, func(f *clientFingerprint) bool {

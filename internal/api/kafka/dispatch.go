@@ -70,6 +70,9 @@ func (c *connection) dispatchRequest(ctx context.Context, received *request) (re
 		return nil, fmt.Errorf("%s needs SASL authentication", received.key.Name())
 	}
 	received.grant, received.authorizationError = c.login.grant, c.login.grant.Authorize(selected.scope)
+	if received.authorizationError != nil && received.produce != nil && received.produce.acks == 0 {
+		received.authorizationError = c.awaitLease(ctx, received, func() error { return received.grant.Authorize(selected.scope) })
+	}
 	// A Metadata response has no field for an error. Clients try another broker after a closed connection.
 	if received.authorizationError != nil && selected.scope == auth.ScopeAny {
 		return nil, received.authorizationError

@@ -64,19 +64,29 @@ func (c *connection) checkRepeat(received *request, requested kmsg.FetchRequestT
 type pauseDetector struct {
 	mutex             sync.Mutex
 	runTime, pauseEnd time.Time
+	// pauseStart is that of an earlier pause if the process ran for less than pauseRefusalDuration in between.
+	pauseStart time.Time
 }
 
-// getLastPauseEnd also records that the process runs at now, because a Fetch can resume before runProbes does.
 func (d *pauseDetector) getLastPauseEnd(now time.Time) time.Time {
+	end, _ := d.getLastPause(now)
+	return end
+}
+
+// getLastPause also records that the process runs at now, because a Fetch can resume before runProbes does.
+func (d *pauseDetector) getLastPause(now time.Time) (end time.Time, duration time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if !d.runTime.IsZero() && now.Sub(d.runTime) > minPauseDuration {
+		if d.runTime.Sub(d.pauseEnd) >= pauseRefusalDuration {
+			d.pauseStart = d.runTime
+		}
 		d.pauseEnd = now
 	}
 	if now.After(d.runTime) {
 		d.runTime = now
 	}
-	return d.pauseEnd
+	return d.pauseEnd, d.pauseEnd.Sub(d.pauseStart)
 }
 
 func (d *pauseDetector) runProbes(ctx context.Context) {

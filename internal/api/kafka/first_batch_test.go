@@ -98,14 +98,32 @@ func TestClientWithoutASoftwareNameContinuesAfterATrimWithoutAnError(t *testing.
 }
 
 func TestProduceThatHasWaitedDuringAPauseIsRefusedUnlessAnEntryCanFenceIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := &connection{server: &server{}}
-		c.pauses.runTime = time.Now().Add(-2 * minPauseDuration)
-		named, nameless := &request{arrivalTime: time.Now()}, &request{arrivalTime: time.Now(), quirks: quirkRebuildsRetries}
-		requireCode(t, produceErrors.getCode(c.checkPausedProduce(nameless, -1)), kerr.NotLeaderForPartition)
-		requireNoError(t, c.checkPausedProduce(nameless, 0))
-		requireNoError(t, c.checkPausedProduce(named, -1))
-		nameless.arrivalTime = time.Now().Add(pauseRefusalDuration)
-		requireNoError(t, c.checkPausedProduce(nameless, -1))
-	})
+	const timeout = 30 * time.Second
+	for _, test := range []struct {
+		pause, arrivalDelay       time.Duration
+		quirks                    quirkSet
+		acks                      int16
+		isSplitDelayed, isRefused bool
+	}{
+		{timeout, 0, quirkRebuildsRetries, -1, true, true},
+		{timeout, 0, quirkRebuildsRetries, 0, false, false},
+		{timeout, 0, 0, -1, false, false},
+		{timeout, pauseRefusalDuration, quirkRebuildsRetries, -1, false, false},
+		{timeout - time.Second, 0, quirkRebuildsRetries, -1, true, false},
+		{minClientTimeout, 0, quirkRebuildsRetries, -1, true, false},
+		{2 * minPauseDuration, 0, quirkRebuildsRetries, -1, false, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &connection{server: &server{}}
+			c.pauses.runTime = time.Now().Add(-test.pause)
+			received := &request{arrivalTime: time.Now().Add(test.arrivalDelay), quirks: test.quirks}
+			isSplitDelayed, err := c.checkPausedProduce(received, &produceRequest{acks: test.acks, timeout: timeout})
+			if isSplitDelayed != test.isSplitDelayed || (err != nil) != test.isRefused {
+				t.Fatalf("checkPausedProduce returned %t and %v for %+v", isSplitDelayed, err, test)
+			}
+			if test.isRefused {
+				requireCode(t, produceErrors.getCode(err), kerr.NotLeaderForPartition)
+			}
+		})
+	}
 }

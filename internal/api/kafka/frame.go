@@ -44,6 +44,8 @@ type request struct {
 	awaitedBatches []*pendingBatch
 	// arrivalTime precedes the authorization, which takes up to auth.StartupTimeout in a new process.
 	arrivalTime time.Time
+	// leaseWaitStart is zero until the first awaitLease.
+	leaseWaitStart time.Time
 	// grant is nil on a member without credentials.
 	grant *auth.Grant
 	// authorizationError is why the grant lacks the scope of the request, or nil.

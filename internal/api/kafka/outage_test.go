@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -63,4 +64,27 @@ func TestQueuedCommitsOfARemovedConsumerNeedOneLeaderRead(t *testing.T) {
 	requireCode(t, commit("other"), kerr.CoordinatorNotAvailable)
 	state.lacksQuorum.Store(false)
 	requireCode(t, commit(joined.MemberID), nil)
+}
+
+// loss-3542.
+func TestProducerWithoutAcksMovesOnlyIfAnotherGatewayMayServe(t *testing.T) {
+	for _, test := range []struct {
+		gatewayCount, unreachableCount int
+		hasLeader, isCutOff            bool
+	}{{1, 0, false, false}, {2, 0, false, false}, {3, 1, false, false}, {2, 1, true, false}, {2, 1, false, true}, {3, 2, false, true}} {
+		member := servicetest.Member{Members: listMembers(service.RoleGateway, test.gatewayCount)}
+		for i := range test.unreachableCount {
+			member.Members[i+1].State = service.Suspect
+		}
+		if test.hasLeader {
+			member.Status.Origin = new(service.LeaderIdentity)
+		}
+		s := &server{topology: topologyCache{inspector: member}}
+		if s.isCutOff(time.Now().Add(time.Hour)) {
+			t.Errorf("isCutOff is true before any wait for %+v", test)
+		}
+		if isCutOff := s.isCutOff(time.Now().Add(-service.DefaultTimeout)); isCutOff != test.isCutOff {
+			t.Errorf("isCutOff is %t after the wait for %+v", isCutOff, test)
+		}
+	}
 }

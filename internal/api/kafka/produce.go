@@ -98,7 +98,7 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 	if len(body.batches) == 0 {
 		return errEmptyProduce
 	}
-	pauseError := c.checkPausedProduce(received, body.acks)
+	isSplitDelayed, pauseError := c.checkPausedProduce(received, body)
 	charge, err := c.waitForQuota(ctx, produce)
 	if err != nil {
 		return err
@@ -112,7 +112,7 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 	batches := make([]*pendingBatch, len(body.batches))
 	received.overlapBudget = lookupBudget{batchCount: len(batches)}
 	for i, produced := range body.batches {
-		pending := &pendingBatch{producedBatch: produced, omitsAnswer: body.acks == 0, quirks: c.client.quirks}
+		pending := &pendingBatch{producedBatch: produced, omitsAnswer: body.acks == 0, startTime: produce.startTime, quirks: c.client.quirks}
 		selected, err := produce.filter.admitPartition(ctx, produced.topic, produced.partition)
 		err = cmp.Or(err, checkBatchBytes(selected.topic, len(produced.encoded)))
 		batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body), charge.refusal)
@@ -122,7 +122,7 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 		}
 		// A producer without idempotence may not retry, so it stays until the connection closes.
 		if pending.err == nil && pending.batch.Header.ProducerID >= 0 && !pending.omitsAnswer {
-			pending.err = cmp.Or(c.checkHandover(), pauseError)
+			pending.err, pending.isSplitDelayed = cmp.Or(c.checkHandover(), pauseError), isSplitDelayed
 		}
 	}
 	body.batches = nil

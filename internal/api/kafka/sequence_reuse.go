@@ -112,14 +112,21 @@ func (d *repartitionDetector) filterRefusal(pending *pendingBatch, refusal error
 
 var errDelayedByPause = fmt.Errorf("this gateway was paused, and the producer may have given the batch up meanwhile; send it again: %w", kerr.NotLeaderForPartition)
 
-// checkPausedProduce refuses what may have waited in the socket during a pause. A client with quirkRebuildsRetries gives
+// checkPausedProduce refuses what may have waited in the socket until its client gave it up. A client with quirkRebuildsRetries gives
 // the sequences of a failed record to the next one and keeps its epoch, so no entry can fence that record.
-func (c *connection) checkPausedProduce(received *request, acks int16) error {
-	if acks == 0 || !received.quirks.has(quirkRebuildsRetries) {
-		return nil
+//
+// A refusal makes kafkajs reorder and repartition its records, so err needs a pause of the request's own timeout. kafkajs may give up
+// earlier, and the leader then finds the reused sequences. It cannot for a split batch, which isSplitDelayed refuses after a shorter pause.
+func (c *connection) checkPausedProduce(received *request, body *produceRequest) (isSplitDelayed bool, err error) {
+	if body.acks == 0 || !received.quirks.has(quirkRebuildsRetries) {
+		return false, nil
 	}
-	if pauseEnd := c.pauses.getLastPauseEnd(time.Now()); received.arrivalTime.Sub(pauseEnd) < pauseRefusalDuration {
-		return errDelayedByPause
+	pauseEnd, pauseDuration := c.pauses.getLastPause(time.Now())
+	if received.arrivalTime.Sub(pauseEnd) >= pauseRefusalDuration {
+		return false, nil
 	}
-	return nil
+	if pauseDuration >= max(body.timeout, service.DefaultTimeout) {
+		return true, errDelayedByPause
+	}
+	return pauseDuration >= min(body.timeout, minClientTimeout), nil
 }

@@ -199,10 +199,12 @@ func TestLookupsOfManyProducersWaitForEachOther(t *testing.T) {
 
 // loss-3223.
 func TestEqualValuesWithOtherTimestampsAreNoRetryOfFranz(t *testing.T) {
-	conn := dialNewServer(t, newConfig(servicetest.NewLog()))
-	conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: franzSoftwareName})
-	conn.sendBatch(testBatch{}, "open").expectOffset(0)
-	conn.sendBatch(testBatch{}, "open").expectOffset(0)
-	conn.sendBatch(testBatch{unixMilli: 1}, "open").expectProduceError(kerr.OutOfOrderSequenceNumber)
-	conn.sendBatch(testBatch{epoch: 1, unixMilli: 1}, "open").expectOffset(1)
+	for _, softwareName := range []string{franzSoftwareName, "depot-agent"} {
+		conn := dialNewServer(t, newConfig(servicetest.NewLog()))
+		conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: softwareName})
+		conn.sendBatch(testBatch{}, "open").expectOffset(0)
+		conn.sendBatch(testBatch{}, "open").expectOffset(0)
+		conn.sendBatch(testBatch{unixMilli: 1}, "open").expectProduceError(kerr.OutOfOrderSequenceNumber)
+		conn.sendBatch(testBatch{epoch: 1, unixMilli: 1}, "open").expectOffset(1)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -58,6 +59,8 @@ type server struct {
 	topicList         *topicList
 	savedTimeSearches *lru.Cache[timeSearchKey, timeSearchProgress]
 	bypassVerdicts    *lru.Cache[routingKey, bypassVerdict]
+	// cutOffTime, unless nil, is when isCutOff last returned true.
+	cutOffTime atomic.Pointer[time.Time]
 	// storedEnds has, by kafkaproducer.Identity.IDPrefix, the StoredEnd of the last split batch that any connection has acknowledged.
 	storedEnds *lru.Cache[string, kafkastate.Sequence]
 	// comparisonMemory covers the reads of compareResends. It is apart from ClientMemory, which the batches that wait for those reads can fill.

@@ -55,6 +55,8 @@ const (
 	predecessorLookupTimeout = time.Second
 	// pauseRefusalDuration is the time in which a gateway that resumes reads what has waited in its sockets.
 	pauseRefusalDuration = time.Second
+	// minClientTimeout is the shortest request timeout that is assumed of kafkajs, whose Produce states another.
+	minClientTimeout = 2 * time.Second
 	// maxCachedEpochs is the number of a producer's epochs for which a connection reads its count of wraps once.
 	maxCachedEpochs = 64
 	// comparisonMemoryDivisor gives the limit of server.comparisonMemory from that of ClientMemory.
