@@ -9,11 +9,11 @@ def check_records_are_stored():
     cluster = create_cluster(gateway_count=1).start_until_ready()
     create_topic(cluster, "doors", 1)
     earlier, later = ["open", "closed"] * 5, ["open", "closed", "open"]
-    offsets = run_required("bin/franz_named_purge", "kgo" if IS_CONTROL else "depot-agent", cluster.gateways[0].kafka_address, "doors", *earlier, "purge", *later).split()
+    offsets = run_required("bin/franz_purge_topic", "kgo" if IS_CONTROL else "depot-agent", cluster.gateways[0].kafka_address, "doors", *earlier, "purge", *later).split()
     stored = read_topic(cluster, "doors")
     summary = f"{len(offsets)} records were acknowledged at the offsets {', '.join(offsets)}, and the log has {len(stored)}"
     expect(stored == earlier + later, summary)
     return summary
 
 
-run_case(check_records_are_stored, go_programs=["franz_named_purge"])
+run_case(check_records_are_stored, go_programs=["franz_purge_topic"])
