@@ -5,6 +5,5 @@
 - **Cause:** Its confirmations waited only 250 ms for the replicated state, and then stated the start that they knew.
 - **Fix:** They wait for as long as the leader can rebuild the state from its own segments, and fail with `lagging` at the request's timeout.
 - **Cost:** After a restart of all voters, leader reads wait for the replay since the last checkpoint, or of the whole local log if the state's file is lost.
-- **Not covered:** A leader whose state needs batches before its first segment still gives up. Waiting would end all leader reads during an outage of the archive, also of a log that was never trimmed,
-  and for good if no copy of the state remains. Closing that needs the start in a second durable place on a majority of the voters, and an exchange of it after each election.
+- **Not covered:** A leader whose state needs batches before its first segment, which is wrong-3442.
 - **Tests:** The case `leader_read_shows_trimmed_events_during_replay`.

@@ -12,8 +12,8 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-// trimCheckTimeout is how long waitForEarlierTrims waits for a state that this voter's disk cannot rebuild.
-const trimCheckTimeout = 250 * time.Millisecond
+// maxTrimCheckInterval bounds the time between two checks of waitForEarlierTrims.
+const maxTrimCheckInterval = 250 * time.Millisecond
 
 func (t *tieredLog) getTrim() logstate.Trim {
 	if trim := t.trim.Load(); trim != nil {
@@ -54,15 +54,14 @@ func (t *tieredLog) followTrims(ctx context.Context) {
 }
 
 // waitForEarlierTrims precedes a leader's confirmation of commit, which states the start of the log. The first ones of a term wait until
-// followTrims has the trims of earlier terms, normally for microseconds. They give up only on a state that needs batches before this voter's
-// first: that may never be rebuilt, and the events must stay readable.
+// followTrims has the trims of earlier terms, normally for microseconds. A leader without its state transfers to a voter that has it.
+// If none has, only follower reads work, as they do while no voter campaigns for lack of that state.
 func (t *tieredLog) waitForEarlierTrims(ctx context.Context, commit event.LogPosition) error {
 	for startTime := time.Now(); event.Term(t.trimCheckTerm.Load()) != commit.Term; {
 		entry, applied := t.consensus.state.GetWithPosition(logstate.TrimKey)
-		isCurrent := applied.Index >= commit.Index && t.getLogStart().Index >= logstate.FindTrim(entry).Last.Index
-		if isCurrent || applied.Index < t.Base().Index && time.Since(startTime) >= trimCheckTimeout {
+		if applied.Index >= commit.Index && t.getLogStart().Index >= logstate.FindTrim(entry).Last.Index {
 			t.trimCheckTerm.Store(uint64(commit.Term))
-		} else if !notify.Sleep(ctx, min(time.Millisecond+time.Since(startTime)/4, trimCheckTimeout)) {
+		} else if !notify.Sleep(ctx, min(time.Millisecond+time.Since(startTime)/4, maxTrimCheckInterval)) {
 			return problem.Errorf(problem.Lagging, "the new leader does not know the start of the log until its replicated state has advanced from batch %d to %d; retry later",
 				applied.Index, commit.Index)
 		}
