@@ -127,7 +127,8 @@ func TestIndexOfEveryReleaseMovesToTheArchive(t *testing.T) {
 			fixture.config.Archive.CheckpointEventCount = windowEventCount / 2
 			cluster := fixture.startCluster()
 			offset := cluster.archiveRequestID("upgraded")
-			requireDuplicatesBetween(t, cluster.native, 0, offset+1)
+			startOffset := waitForValue(t, cluster.GetMember("voter-1").FetchStatus).StartOffset
+			requireDuplicatesBetween(t, connectToMember(t, cluster.GetMember("voter-1")), startOffset, offset+1)
 			cluster.requireIntactDisks()
 		})
 	}
