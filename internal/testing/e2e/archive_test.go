@@ -154,11 +154,22 @@ func TestDamagedObjectsAreWrittenAgainBeforeTheLastCopyIsRemoved(t *testing.T) {
 
 func TestSingleVoterRebuildsItsIndexAndStateFromTheArchive(t *testing.T) {
 	t.Parallel()
-	config := planArchiveCluster(t, newArchiveDirectory(t))
+	options := newArchiveDirectory(t)
+	config := planArchiveCluster(t, options)
 	config.VoterCount = 1
 	cluster := startPlannedCluster(t, config)
+	// A single voter removes no segment until the operator confirms its directory.
+	waitUntil(t, func() error {
+		registrations, err := filepath.Glob(filepath.Join(options.Location, "*", "voters", "voter-1"))
+		if len(registrations) == 0 {
+			return errors.Join(errors.New("the voter has not registered"), err)
+		}
+		return nil
+	})
+	markers, err := filepath.Glob(filepath.Join(options.Location, "*", "unconfirmed"))
+	requireNoError(t, errors.Join(err, os.Remove(markers[0])))
 	voter := cluster.GetMember("voter-1")
-	_, err := connectToMember(t, voter).SaveCursor(t.Context(), "billing", cluster.appendFiller(2))
+	_, err = connectToMember(t, voter).SaveCursor(t.Context(), "billing", cluster.appendFiller(2))
 	requireNoError(t, err)
 	offset := cluster.archiveEvent("archived")
 	requireNoError(t, cluster.Kill(voter.Name))
