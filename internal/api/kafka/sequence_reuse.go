@@ -15,6 +15,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // kafkajs builds each attempt anew. After an error it takes its sequences back, so the next batch may have them with
@@ -50,17 +51,13 @@ func (c *connection) checkOverlap(ctx context.Context, received *request, pendin
 		}
 		received.hasAwaitedCommit = true
 	}
-	ends := make([]kafkastate.Sequence, lookupCount)
-	for i := range ends {
-		ends[i] = checked.First + kafkastate.Sequence(i+1)
-	}
 	lookups, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	callConcurrently(ends, func(end kafkastate.Sequence) {
-		if end == checked.End || lookups.Err() != nil {
+	callConcurrently(c.listOverlapQueries(run.Identity, checked, lookupCount), func(requestID string) {
+		if lookups.Err() != nil {
 			return
 		}
-		if _, err := c.findRequest(lookups, run.FormatRequestID(end)); err == nil {
+		if _, err := c.findRequest(lookups, requestID); err == nil {
 			fail(errSequenceReused)
 		} else if !errors.Is(err, problem.NotFound) {
 			fail(err)
@@ -68,7 +65,7 @@ func (c *connection) checkOverlap(ctx context.Context, received *request, pendin
 	})
 	err := context.Cause(lookups)
 	if errors.Is(err, errSequenceReused) {
-		// The other batch may be a successor of this one, which was then stored before it.
+		// The other batch may be this one, or its successor, before which it was then stored.
 		if _, err = c.findRequest(ctx, run.FormatRequestID(checked.End)); errors.Is(err, problem.NotFound) {
 			return errSequenceReused
 		}
@@ -78,6 +75,20 @@ func (c *connection) checkOverlap(ctx context.Context, received *request, pendin
 		run.update(func(run *kafkaproducer.Run) { run.RecordOverlapCheck(checked) })
 	}
 	return err
+}
+
+// listOverlapQueries covers the batches that end within lookupCount sequences after checked.First. Below feature level 5 each needs its own query.
+func (s *server) listOverlapQueries(identity kafkaproducer.Identity, checked kafkaproducer.SequenceRange, lookupCount int) (requestIDs []string) {
+	hasRanges := s.Store.GetFeatureLevel() >= wire.FeatureLevel5
+	for i := range lookupCount {
+		switch end := checked.First + kafkastate.Sequence(i+1); {
+		case !hasRanges && end != checked.End:
+			requestIDs = append(requestIDs, identity.FormatRequestID(end))
+		case hasRanges && i%event.MaxKafkaRangeCount == 0:
+			requestIDs = append(requestIDs, event.FormatKafkaRange(identity.FormatRequestID(end), min(lookupCount-i, event.MaxKafkaRangeCount)))
+		}
+	}
+	return requestIDs
 }
 
 // repartitionDetector recognizes a client that sends the retry of a refused record to another partition. Such a client would

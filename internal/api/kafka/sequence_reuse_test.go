@@ -18,6 +18,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
@@ -104,9 +105,10 @@ func TestOverlapLookupsOfARequestAreBounded(t *testing.T) {
 		config := newConfig(log)
 		_, _, err := config.Backend.CreateTopic(t.Context(), service.Topic{Name: "refunds", PartitionCount: int(partitionCount)})
 		requireNoError(t, err)
-		var lookupCount atomic.Int64
+		var lookupCount, queryCount atomic.Int64
 		config.Backend.RequestFinder = requestFinderFunc(func(ctx context.Context, requestID string) (event.Receipt, error) {
-			lookupCount.Add(1)
+			lookupCount.Add(int64(len(event.ExpandKafkaRange(requestID))))
+			queryCount.Add(1)
 			return log.FindRequest(ctx, requestID)
 		})
 		body := testBatch{topic: "refunds"}.buildRequest(make([]string, recordCount)...)
@@ -116,8 +118,8 @@ func TestOverlapLookupsOfARequestAreBounded(t *testing.T) {
 		for _, result := range dialNewServer(t, config).roundTrip(body).(*kmsg.ProduceResponse).Topics[0].Partitions {
 			requireCode(t, result.ErrorCode, nil)
 		}
-		if count := lookupCount.Load(); count == 0 || count > 1024 {
-			t.Errorf("%d batches of %d records caused %d lookups, expected 1 to 1024", partitionCount, recordCount, count)
+		if count := lookupCount.Load(); count == 0 || count > 1024 || queryCount.Load() > maxOverlapRounds {
+			t.Errorf("%d batches of %d records caused %d lookups in %d queries, expected 1 to 1024 in at most %d", partitionCount, recordCount, count, queryCount.Load(), maxOverlapRounds)
 		}
 	}
 }
@@ -178,6 +180,7 @@ func TestPausedGatewayDoesNotStoreABatchUnderALaterWrap(t *testing.T) {
 func TestLookupsOfManyProducersWaitForEachOther(t *testing.T) {
 	const producerCount = 4 * maxProducerCalls / maxConcurrentCalls
 	config, listener := newConfig(servicetest.NewLog()), openListener(t)
+	config.Store.GetFeatureLevel = func() wire.FeatureLevel { return wire.FeatureLevel4 } // Each lookup is a query.
 	var runningCount atomic.Int64
 	config.Backend.RequestFinder = requestFinderFunc(func(context.Context, string) (event.Receipt, error) {
 		defer runningCount.Add(-1)

@@ -119,3 +119,30 @@ func GetKafkaPredecessorID(requestID string, eventCount int) string {
 	}
 	return requestID[:strings.LastIndexByte(requestID, '/')+1] + strconv.FormatInt(first-1, 10)
 }
+
+// MaxKafkaRangeCount bounds the request IDs that one result of FormatKafkaRange stands for.
+const MaxKafkaRangeCount = 64
+
+const kafkaRangeSeparator = "*"
+
+// FormatKafkaRange stands for the request IDs of count batches: firstID, and those with the next last sequences.
+// From feature level 5, its lookup finds the first of them that is stored.
+func FormatKafkaRange(firstID string, count int) string {
+	return firstID + kafkaRangeSeparator + strconv.Itoa(count)
+}
+
+// ExpandKafkaRange returns the request IDs of a result of FormatKafkaRange, and otherwise only requestID.
+func ExpandKafkaRange(requestID string) []string {
+	firstID, countText, _ := strings.Cut(requestID, kafkaRangeSeparator)
+	count, err := strconv.Atoi(countText)
+	sequences, isBatch := ParseKafkaSequences(firstID, 1)
+	if !isBatch || err != nil || count < 1 || count > MaxKafkaRangeCount {
+		return []string{requestID}
+	}
+	prefix, first := firstID[:strings.LastIndexByte(firstID, '/')+1], sequences.First-sequences.GetEpochStart()
+	requestIDs := make([]string, count)
+	for i := range requestIDs {
+		requestIDs[i] = prefix + strconv.FormatInt(first+int64(i), 10)
+	}
+	return requestIDs
+}

@@ -1,6 +1,9 @@
 package event
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestKafkaSequencesOfALaterEpochFenceThoseOfAnEarlierOne(t *testing.T) {
 	earlier, _ := ParseKafkaSequences(KafkaBatchIDPrefix+"7/0/5ca1-3/2147483700", 3)
@@ -49,6 +52,19 @@ func TestOnlyWholeIdempotentKafkaBatchesHaveSequences(t *testing.T) {
 	} {
 		if parsed, isBatch := ParseKafkaSequences([]byte(requestID), 3); isBatch {
 			t.Errorf("%q gives %+v, expected no sequences", requestID, parsed)
+		}
+	}
+}
+
+func TestKafkaRangeExpandsOnlyValidBatchIDs(t *testing.T) {
+	const prefix = KafkaBatchIDPrefix + "7/2/ab-3/"
+	expected := []string{prefix + "9", prefix + "10", prefix + "11"}
+	if actual := ExpandKafkaRange(FormatKafkaRange(prefix+"9", 3)); !slices.Equal(actual, expected) {
+		t.Errorf("the range has %q, expected %q", actual, expected)
+	}
+	for _, requestID := range []string{"", "order/9*3", prefix + "9", prefix + "*3", prefix + "9*", prefix + "9*0", FormatKafkaRange(prefix+"9", MaxKafkaRangeCount+1)} {
+		if actual := ExpandKafkaRange(requestID); !slices.Equal(actual, []string{requestID}) {
+			t.Errorf("%q expands to %q", requestID, actual)
 		}
 	}
 }

@@ -119,8 +119,10 @@ func (l *Log) ListRequestIDs() []string {
 func (l *Log) FindRequest(_ context.Context, requestID string) (event.Receipt, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if stored, exists := l.requests[requestID]; exists {
-		return stored.receipt, nil
+	for _, candidate := range event.ExpandKafkaRange(requestID) {
+		if stored, exists := l.requests[candidate]; exists {
+			return stored.receipt, nil
+		}
 	}
 	return event.Receipt{}, problem.Errorf(problem.NotFound, "request ID %q is not in the log", requestID)
 }

@@ -2,6 +2,7 @@ package sequencing
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -13,9 +14,15 @@ import (
 
 // FindRequest searches the log through Log.LogPosition() at the call. The caller confirms leadership
 // with a quorum first. It fails with problem.NotLeader when the voter does not lead.
-// A result of event.FormatKafkaBatchStart finds the batch of dedup.Index.FindKafkaBatchBeforeGap.
-func (p *Pipeline) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
-	return p.findRequest(ctx, requestID, nil)
+// A result of event.FormatKafkaBatchStart finds the batch of dedup.Index.FindKafkaBatchBeforeGap,
+// and one of event.FormatKafkaRange the first stored batch of its range.
+func (p *Pipeline) FindRequest(ctx context.Context, requestID string) (receipt event.Receipt, err error) {
+	for _, candidate := range event.ExpandKafkaRange(requestID) {
+		if receipt, err = p.findRequest(ctx, candidate, nil); !errors.Is(err, problem.NotFound) {
+			break
+		}
+	}
+	return receipt, err
 }
 
 // FindRequestAt implements service.OffsetFinder, on the conditions of FindRequest.
