@@ -14,6 +14,7 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [commit-stalls](decisions/commit-stalls.md): A majority that answers but cannot commit
 - [batch-forwarding](decisions/batch-forwarding.md): Whether voters should forward the leader's batches
 - [cluster-fork](decisions/cluster-fork.md): Forking a cluster
+- [one-successor](decisions/one-successor.md): Choosing one of two successors
 - [explicit-creation](decisions/explicit-creation.md): Explicit creation, and a pinned cluster ID
 - [generations-and-epochs](decisions/generations-and-epochs.md): Generations and the cold-start epoch replace takeovers and proofs of origin
 - [voter-assignments](decisions/voter-assignments.md): Voter assignments in the server
@@ -72,6 +73,7 @@ This page lists the decisions. [Measurements](measurements/README.md) and [bugs 
 - [archived-index](decisions/archived-index.md): The request ID index in the archive, and checkpoints
 - [index-throughput](decisions/index-throughput.md): The index's maintenance at two million IDs a second
 - [trim](decisions/trim.md): Trims, retention and deletion
+- [stated-trims](decisions/stated-trims.md): A trim states what it removes
 - [bucket-calls](decisions/bucket-calls.md): One deadline and retry policy for a bucket
 
 ## Reads

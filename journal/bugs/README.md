@@ -390,3 +390,136 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [last-audit-of-kafka-clients](last-audit-of-kafka-clients.md): The last audit of Kafka's clients
 - [audit-at-peak-load](audit-at-peak-load.md): Audit at peak load, at the highest rate and in overload
 - [hang-2260-voters-wait-for-an-unknown-attestation](hang-2260-voters-wait-for-an-unknown-attestation.md): All voters wait beside an attested epoch that three of them lack
+- [wrong-2102-failed-record-is-stored-late](wrong-2102-failed-record-is-stored-late.md): A failed record of kafkajs or kafka-python was stored late
+- [loss-3001-cursor-below-the-start](loss-3001-cursor-below-the-start.md): A cursor that was created below the start protected nothing
+- [loss-3002-partition-without-commit](loss-3002-partition-without-commit.md): A trim deleted a group's records in a partition without a commit
+- [wrong-3003-partition-start](wrong-3003-partition-start.md): A consumer that had lost nothing got `OFFSET_OUT_OF_RANGE`
+- [wrong-3004-guessed-earliest-offset](wrong-3004-guessed-earliest-offset.md): ListOffsets guessed the earliest offset
+- [wrong-3005-commit-of-trimmed-offset](wrong-3005-commit-of-trimmed-offset.md): A reset to the earliest offset committed a trimmed one
+- [wrong-3006-untrimmed-topic-reported-as-trimmed](wrong-3006-untrimmed-topic-reported-as-trimmed.md): A topic that had lost nothing was reported as trimmed
+- [wrong-3007-prune-of-idle-worker](wrong-3007-prune-of-idle-worker.md): `cursors prune` deleted the cursor of an idle worker
+- [hang-3008-tail-cursor-below-the-start](hang-3008-tail-cursor-below-the-start.md): `tail --cursor` created its cursor below the start
+- [hang-3009-prune-after-trim](hang-3009-prune-after-trim.md): `cursors prune` failed once a trim had passed a group
+- [hang-3010-java-group-after-upgrade](hang-3010-java-group-after-upgrade.md): A Java group that had read everything stopped every trim
+- [hang-3011-examples-in-trimmed-log](hang-3011-examples-in-trimmed-log.md): The examples failed in a trimmed log
+- [wrong-3020-full-producer-table](wrong-3020-full-producer-table.md): A full table of Kafka producers stalled them, and its eviction removed fences
+- [wrong-3021-renumbered-records](wrong-3021-renumbered-records.md): A version conflict made librdkafka store another record twice
+- [hang-3022-epoch-wrap](hang-3022-epoch-wrap.md): librdkafka was refused for ever after 32,768 epochs
+- [hang-3023-kafkajs-after-trim](hang-3023-kafkajs-after-trim.md): kafkajs failed for ever after a trim of its last batch
+- [hang-3024-trimmed-partitions-wait](hang-3024-trimmed-partitions-wait.md): Each trimmed partition delayed librdkafka by 5 s
+- [hang-3025-resend-of-trimmed-request-id](hang-3025-resend-of-trimmed-request-id.md): The resend of a trimmed request ID blocked its partition
+- [hang-3026-kafka-python-throttle](hang-3026-kafka-python-throttle.md): A throttle time stalled kafka-python
+- [loss-3030-read-errors-destroy-state](loss-3030-read-errors-destroy-state.md): Read errors destroyed the state of a trimmed log
+- [loss-3031-restore-tries-one-checkpoint](loss-3031-restore-tries-one-checkpoint.md): One damaged byte emptied the restore of a trimmed log
+- [loss-3032-no-checkpoint-after-lost-object](loss-3032-no-checkpoint-after-lost-object.md): A trim past a lost object led to no checkpoint
+- [loss-3033-clone-deletes-objects-of-idle-original](loss-3033-clone-deletes-objects-of-idle-original.md): A clone without a fork deleted the objects of an idle original
+- [loss-3034-single-voter-below-a-mount-point](loss-3034-single-voter-below-a-mount-point.md): A single voter archived below an unmounted mount point
+- [loss-3035-restored-cluster-lacks-deleted-objects](loss-3035-restored-cluster-lacks-deleted-objects.md): A restored cluster started without objects that were deleted meanwhile
+- [loss-3036-failed-write-of-synced](loss-3036-failed-write-of-synced.md): A failed write of `synced` hid a lost segment
+- [wrong-3037-unused-object-hides-lost-one](wrong-3037-unused-object-hides-lost-one.md): An unused object hid a lost one from the plan
+- [wrong-3038-listing-resumes-after-a-key](wrong-3038-listing-resumes-after-a-key.md): One 503 made the plan of an intact archive end at offset 0
+- [wrong-3039-verify-reports-trimmed-objects](wrong-3039-verify-reports-trimmed-objects.md): `archive verify` reported a parent's trimmed objects as lost
+- [wrong-3040-restore-counts-deleted-objects](wrong-3040-restore-counts-deleted-objects.md): `restore` counted deleted objects
+- [hang-3041-first-object-needs-deleted-predecessor](hang-3041-first-object-needs-deleted-predecessor.md): The first object of a trimmed log needed its deleted predecessor
+- [hang-3042-restore-refuses-offered-end](hang-3042-restore-refuses-offered-end.md): A restore refused an end that its plan offered
+- [hang-3043-retention-needs-the-oldest-object](hang-3043-retention-needs-the-oldest-object.md): A retention never started after the loss of the oldest object
+- [hang-3044-listing-of-empty-pages](hang-3044-listing-of-empty-pages.md): Delete markers stopped deletions, and one 503 ended a restore
+- [hang-3045-missing-key-is-denied](hang-3045-missing-key-is-denied.md): Nothing was archived if a missing key got 403
+- [promise-3046-archiver-keeps-initial-names](promise-3046-archiver-keeps-initial-names.md): Renamed voters stopped scrubbing, and started no archive
+- [loss-3050-creation-without-the-parents-archive](loss-3050-creation-without-the-parents-archive.md): Creation without the parents archive
+- [loss-3051-uncommitted-tail-hides-later-events](loss-3051-uncommitted-tail-hides-later-events.md): Uncommitted tail hides later events
+- [loss-3052-later-events-without-a-manifest](loss-3052-later-events-without-a-manifest.md): Later events without a manifest
+- [loss-3053-failed-creation-completes-later](loss-3053-failed-creation-completes-later.md): Failed creation completes later
+- [loss-3054-two-successors-acknowledge](loss-3054-two-successors-acknowledge.md): Two successors acknowledge
+- [loss-3055-superseded-cluster-beside-slow-archive](loss-3055-superseded-cluster-beside-slow-archive.md): Superseded cluster beside slow archive
+- [loss-3056-superseded-cluster-confirms-state-writes](loss-3056-superseded-cluster-confirms-state-writes.md): Superseded cluster confirms state writes
+- [wrong-3057-version-of-lost-event](wrong-3057-version-of-lost-event.md): A restored cluster accepted the version of a lost event
+- [wrong-3058-copy-drops-cursor-moves](wrong-3058-copy-drops-cursor-moves.md): The copy after a failover stored results without their cursor moves
+- [wrong-3059-copy-stores-trimmed-events](wrong-3059-copy-stores-trimmed-events.md): The copy after a failover stored trimmed events again
+- [wrong-3060-bench-ignores-cluster-id](wrong-3060-bench-ignores-cluster-id.md): `bench` ignored the pinned cluster ID
+- [wrong-3061-commands-follow-a-copy-to-production](wrong-3061-commands-follow-a-copy-to-production.md): Commands follow a copy to production
+- [wrong-3062-superseded-gateway-stays-ready](wrong-3062-superseded-gateway-stays-ready.md): Superseded gateway stays ready
+- [hang-3063-import-stops-at-versions](hang-3063-import-stops-at-versions.md): An import could not pass a version that the destination did not expect
+- [hang-3064-revocation-in-staging-locks-out-production](hang-3064-revocation-in-staging-locks-out-production.md): Revocation in staging locks out production
+- [wrong-3070-writes-without-a-ticket](wrong-3070-writes-without-a-ticket.md): Late writes of writers and settings
+- [wrong-3071-last-event-inside-an-append](wrong-3071-last-event-inside-an-append.md): `last=1` returned the first event of an append
+- [wrong-3072-topics-that-a-batch-does-not-list](wrong-3072-topics-that-a-batch-does-not-list.md): Topics after a batch's first 1,000
+- [hang-3073-cursor-moves-starve-writes](hang-3073-cursor-moves-starve-writes.md): Cursor moves starved `cursors set` and `set-owner`
+- [security-3080-upload-outlasts-revocation](security-3080-upload-outlasts-revocation.md): An upload kept appending after `token revoke`
+- [security-3081-throttled-append-outlasts-revocation](security-3081-throttled-append-outlasts-revocation.md): A throttled Kafka batch was stored 17 s after the revocation
+- [security-3082-one-voters-list](security-3082-one-voters-list.md): A restarted voter admitted a revoked admin token
+- [security-3083-revocation-during-archive-outage](security-3083-revocation-during-archive-outage.md): A restore lost a revocation of which the command gave no sign
+- [security-3084-full-list-undoes-revocation](security-3084-full-list-undoes-revocation.md): In a full token list, a renewal undid a revocation
+- [security-3085-renewal-drops-quota](security-3085-renewal-drops-quota.md): `token renew NAME` dropped a quota
+- [hang-3090-cursor-saves-use-up-reserve](hang-3090-cursor-saves-use-up-reserve.md): Cursor saves used up the reserve of full disks
+- [hang-3091-trim-never-frees-first-full-voters](hang-3091-trim-never-frees-first-full-voters.md): A trim never freed the voters that had filled first
+- [hang-3092-small-disks-stay-full](hang-3092-small-disks-stay-full.md): Small disks stayed full after an outage of the archive
+- [hang-3093-restart-keeps-unused-version-files](hang-3093-restart-keeps-unused-version-files.md): A restart filled the disks with unused files of versions
+- [hang-3094-two-copies-of-version-files](hang-3094-two-copies-of-version-files.md): A lagging voter needed space for two copies of its version files
+- [crash-3095-metadata-is-encoded-before-its-reservation](crash-3095-metadata-is-encoded-before-its-reservation.md): Kafka metadata took a gateway of 128 MiB to 343 MiB
+- [crash-3096-version-tables-exceed-memory-limit](crash-3096-version-tables-exceed-memory-limit.md): Tables of key versions exceeded the memory limit
+- [crash-3097-large-appends-exceed-gateway-memory](crash-3097-large-appends-exceed-gateway-memory.md): 30 appends of 4 MB take a gateway of 128 MiB beyond its limit
+- [hang-3102-duplicates-use-the-quota](hang-3102-duplicates-use-the-quota.md): An upload under a quota never finished behind a proxy
+- [hang-3103-quota-starves-producers](hang-3103-quota-starves-producers.md): Some producers of a shared quota got no turn
+- [hang-3104-successors-of-refused-append-wait](hang-3104-successors-of-refused-append-wait.md): A refused append's successors waited until their deadlines
+- [hang-3105-evicted-chain](hang-3105-evicted-chain.md): The leader evicted a chain that was in use
+- [promise-3106-forbidden-probe](promise-3106-forbidden-probe.md): A client with a request ID prefix stayed on a slow gateway
+- [wrong-3110-dial-ends-before-its-context](wrong-3110-dial-ends-before-its-context.md): `cluster create` called running voters unreachable
+- [wrong-3111-dashboard-ignores-trim](wrong-3111-dashboard-ignores-trim.md): The dashboard called a trimmed append uncommitted
+- [wrong-3112-usage-of-topics](wrong-3112-usage-of-topics.md): The busiest topics had wrong rates
+- [wrong-3113-uncounted-quota-refusals](wrong-3113-uncounted-quota-refusals.md): The dashboard missed a quota's refusals, and advised a needless upgrade
+- [wrong-3114-status-names-no-member-to-upgrade](wrong-3114-status-names-no-member-to-upgrade.md): `status` named no member to upgrade
+- [hang-3115-quota-token-during-upgrade](hang-3115-quota-token-during-upgrade.md): A token with a quota was created during an upgrade
+- [hang-3116-distant-gateways-without-zones](hang-3116-distant-gateways-without-zones.md): Gateways in a distant region were never ready without zones
+- [loss-3120-outage-without-acks](loss-3120-outage-without-acks.md): An outage dropped records with acks=0
+- [loss-3121-dropped-sector-and-attestation](loss-3121-dropped-sector-and-attestation.md): An attestation loses an event of which a disk has dropped a sector
+- [wrong-3122-resend-after-timeout](wrong-3122-resend-after-timeout.md): librdkafka stored acknowledged records twice after a timeout
+- [hang-3130-preferred-leader-with-slow-link](hang-3130-preferred-leader-with-slow-link.md): A preferred leader with a slow link kept leading
+- [hang-3131-drain-leaves-only-slow-gateway](hang-3131-drain-leaves-only-slow-gateway.md): A drain left only an unready slow gateway
+- [promise-3132-transfer-to-distant-voter](promise-3132-transfer-to-distant-voter.md): A transfer to a distant voter elected another
+- [promise-3133-transfer-counted-as-needless-election](promise-3133-transfer-counted-as-needless-election.md): A transfer counted as a needless election
+- [promise-3134-unstable-preferred-voter](promise-3134-unstable-preferred-voter.md): An unstable preferred voter made leadership flap
+- [promise-3135-delay-transfer-suspends-leader-zones](promise-3135-delay-transfer-suspends-leader-zones.md): A transfer for delay suspended `leader-zones`
+- [wrong-3200-line-after-history-mismatch](wrong-3200-line-after-history-mismatch.md): A line was stored although its predecessor got `history_mismatch`
+- [wrong-3201-read-with-until-gets-trimmed](wrong-3201-read-with-until-gets-trimmed.md): A read with `until` got `trimmed` above the start of the log
+- [wrong-3202-event-after-until](wrong-3202-event-after-until.md): A lookup that a trim overtook returned an event from after its `until`
+- [wrong-3220-concurrent-kafkajs-producers](wrong-3220-concurrent-kafkajs-producers.md): kafkajs producers that sent at once stored records twice
+- [promise-3221-compressed-batches-exceed-quota](promise-3221-compressed-batches-exceed-quota.md): Compressing Kafka producers exceeded a byte quota
+- [promise-3222-kafkajs-stays-with-paused-gateway](promise-3222-kafkajs-stays-with-paused-gateway.md): A kafkajs producer stays with a paused gateway
+- [loss-3223-repeated-values-after-purge](loss-3223-repeated-values-after-purge.md): After a purge, franz-go lost records that repeated earlier values
+- [wrong-3224-commit-hides-trimmed-records](wrong-3224-commit-hides-trimmed-records.md): A commit after a trim hid a Kafka group's loss
+- [wrong-3225-upgrade-hides-trimmed-records](wrong-3225-upgrade-hides-trimmed-records.md): The rise to feature level 5 hid a Kafka group's loss
+- [hang-3240-batch-start-at-old-leader](hang-3240-batch-start-at-old-leader.md): An upgraded gateway stored no Kafka record with a request ID at a v0.4.0 leader
+- [loss-3241-uncommitted-tail-hides-commit-from-plan](loss-3241-uncommitted-tail-hides-commit-from-plan.md): An uncommitted tail hid a commit from the restore's plan
+- [hang-3243-older-backup-needs-deleted-object](hang-3243-older-backup-needs-deleted-object.md): The restore of an older backup needed a deleted object
+- [loss-3244-release-of-running-cluster-without-manifest](loss-3244-release-of-running-cluster-without-manifest.md): `archive release --force` accepted a running v0.3.0 cluster, and never ended
+- [wrong-3245-saved-search-returns-trimmed-offset](wrong-3245-saved-search-returns-trimmed-offset.md): An interrupted Kafka search by time kept returning a trimmed offset
+- [wrong-3246-renamed-voter-counts-as-down](wrong-3246-renamed-voter-counts-as-down.md): A renamed voter fired `QuorlogVoterDown`
+- [hang-3247-replica-of-earlier-restore-refuses-trims](hang-3247-replica-of-earlier-restore-refuses-trims.md): In a cluster that v0.3.0 restored, only the leader executed a trim
+- [hang-3248-earlier-command-leaves-fork-without-writes](hang-3248-earlier-command-leaves-fork-without-writes.md): `cluster fork --supersede` of v0.4.0 exited with 0, and the fork confirmed no write
+- [wrong-3300-leader-read-during-replay](wrong-3300-leader-read-during-replay.md): A leader read showed trimmed events while the leader replayed its log
+- [loss-3340-superseded-cluster-without-archive-flag](loss-3340-superseded-cluster-without-archive-flag.md): Superseded cluster without archive flag
+- [wrong-3420-smaller-dashboard-faults](wrong-3420-smaller-dashboard-faults.md): Smaller faults of the dashboard
+- [wrong-3421-damage-inferred-from-text](wrong-3421-damage-inferred-from-text.md): A voter's damage was inferred from the text of its warnings
+- [loss-3440-retention-passes-running-group](loss-3440-retention-passes-running-group.md): The retention removed records that a running group had yet to read
+- [wrong-3441-incomplete-search-reports-false-loss](wrong-3441-incomplete-search-reports-false-loss.md): A trim whose search ends early reports a loss that did not happen (open)
+- [wrong-3442-leader-without-state](wrong-3442-leader-without-state.md): A leader without its replicated state showed trimmed events
+- [hang-3460-member-behind-trim-reaches-no-leader](hang-3460-member-behind-trim-reaches-no-leader.md): A member that was behind a trim reached no leader
+- [loss-3480-trim-overtakes-formation-of-rehearsal](loss-3480-trim-overtakes-formation-of-rehearsal.md): A trim deleted a rehearsal's objects between its check and its formation
+- [hang-3500-gateway-with-a-minority-of-lists](hang-3500-gateway-with-a-minority-of-lists.md): A restarted gateway that reached only two distant voters never served
+- [wrong-3501-restarted-voter-shown-as-unreachable](wrong-3501-restarted-voter-shown-as-unreachable.md): `status` and `recover` called a running voter unreachable
+- [security-3502-copy-of-a-list-counts-twice](security-3502-copy-of-a-list-counts-twice.md): A wiped voter's copy of a stale list completed the majority
+- [security-3503-revocation-check-stops-at-old-voter](security-3503-revocation-check-stops-at-old-voter.md): During an upgrade, `token revoke` did not check the archive
+- [loss-3504-outage-without-acks-with-tokens](loss-3504-outage-without-acks-with-tokens.md): With credentials, an outage still dropped records with acks=0
+- [loss-3505-bind-mount-of-unmounted-directory](loss-3505-bind-mount-of-unmounted-directory.md): A single voter trusted a bind mount of an unmounted directory
+- [hang-3506-late-mount-after-a-trim](hang-3506-late-mount-after-a-trim.md): After a trim, a single voter never accepted the late mount
+- [hang-3507-slow-manifest-blames-a-copy](hang-3507-slow-manifest-blames-a-copy.md): Slow writes of the manifest stopped all deletions
+- [loss-3508-clone-with-shorter-interval](loss-3508-clone-with-shorter-interval.md): A clone with a shorter interval deleted the objects of a running original
+- [wrong-3540-short-pause-refuses-kafkajs](wrong-3540-short-pause-refuses-kafkajs.md): A short pause made kafkajs repeat and reorder records
+- [wrong-3541-short-pause-reorders-kafkajs](wrong-3541-short-pause-reorders-kafkajs.md): A short pause reordered the sends of kafkajs
+- [loss-3542-cut-off-gateway-holds-producer](loss-3542-cut-off-gateway-holds-producer.md): A gateway that was cut off kept its producer with acks=0
+- [loss-3543-outage-without-acks-with-tokens](loss-3543-outage-without-acks-with-tokens.md): With credentials, an outage still dropped records with acks=0
+- [loss-3544-named-franz-after-purge](loss-3544-named-franz-after-purge.md): franz-go under another name lost repeated values after a purge
+- [wrong-3545-distant-kafkajs-fleet](wrong-3545-distant-kafkajs-fleet.md): kafkajs producers far from the voters stored records twice
+- [hang-3100-hang-3107-hang-3108-backlogs](hang-3100-hang-3107-hang-3108-backlogs.md): A backlog costs far more than the fault that caused it
+- [hang-3101-versioned-producers-collapse](hang-3101-versioned-producers-collapse.md): Many producers of new versioned keys collapse the goodput

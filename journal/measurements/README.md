@@ -25,3 +25,4 @@ Each entry has the figures of its time. [docs/performance.md](../../docs/perform
 - [conditions](conditions.md): The cost of conditions
 - [released-versions](released-versions.md): The manual's figures of v0.1.0 and v0.2.0
 - [producer-protocols](producer-protocols.md): What a gateway spends on each protocol
+- [cost-of-level-5](cost-of-level-5.md): What the fixes since v0.4.0 cost the write path
