@@ -25,10 +25,7 @@ func (a *Archiver) runSegmentRemoval(ctx context.Context) error {
 	for isRunning := ctx.Err() == nil; isRunning; isRunning = notify.Sleep(ctx, rand.N(maxRetentionDelay<<doublingCount)) {
 		record := a.getRecord()
 		a.repeatDamagedRead(ctx)
-		err := a.registerInLateMount(ctx)
-		if err == nil {
-			err = a.removeArchivedPrefix(ctx, record)
-		}
+		err := a.removeArchivedPrefix(ctx, record)
 		if errors.Is(err, vfs.ErrWriteFailed) {
 			return err
 		}

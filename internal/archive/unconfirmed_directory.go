@@ -47,17 +47,5 @@ func (a *Archiver) checkDirectoryConfirmed(ctx context.Context) error {
 		return err
 	}
 	return fmt.Errorf("this voter keeps events beyond --local-window, because the archive %s may be a mount point that is not mounted; "+
-		"once it is on the intended file system, delete the file %s/%s", a.config.Store, a.config.Store, key)
-}
-
-// registerInLateMount accepts a file system that was mounted over a marked directory. This voter then has every event that is not expired, and writes the objects again.
-func (a *Archiver) registerInLateMount(ctx context.Context) error {
-	if !a.isOnlyWriterOfDirectory() || a.voter.GetBase().Index > a.getLedger().Expired.Last.Index ||
-		!a.config.IsMountPoint() || a.newWriter(a.voter.GetClusterID()).checkRegistrations(ctx) == nil {
-		return nil
-	}
-	if err := a.markUnconfirmedDirectory(ctx); err != nil {
-		return err
-	}
-	return a.registerVoter(ctx)
+		"if it is on the intended file system, delete the file %s/%s, and otherwise stop the voter and move the directory's contents there", a.config.Store, a.config.Store, key)
 }

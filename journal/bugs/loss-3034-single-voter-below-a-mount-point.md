@@ -10,7 +10,7 @@ An independent model tester found it at `26864944`. It then removed its segments
 | Mark every new directory | Chosen. |
 
 At its first registration in a directory, the voter writes `CLUSTER_ID/unconfirmed`. It uploads as before, but removes nothing while that file exists, and says so once the window is full.
-The voter accepts a file system that is mounted later while it still has every event, marks it too, and writes the objects again. Existing archives have no marker, and work as before.
+After a late mount it warns, and the operator moves the covered contents. [Accepting that mount](hang-3506-late-mount-after-a-trim.md) was tried and removed. Existing archives have no marker, and work as before.
 
 The cost: the operator of a new single voter with a directory deletes one file.
 

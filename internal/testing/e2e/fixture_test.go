@@ -60,7 +60,9 @@ func (f *fixture) requireStoredData(outputDirectory string) {
 	startOffset := waitForValue(t, cluster.GetMember("voter-1").FetchStatus).StartOffset
 	requireDuplicatesBetween(t, connectToMember(t, cluster.GetMember("voter-1")), startOffset, receipt.Offset)
 	if startOffset > 0 {
-		appendVersion := []string{"append", "--topic", trimmedTopic, "--key", trimmedKey, "--expected-version"}
+		// Each fixture is restored or forked, so an expected version needs the cluster's ID.
+		clusterID := waitForValue(t, cluster.GetMember("voter-1").FetchStatus).ClusterID
+		appendVersion := []string{"append", "--cluster-id", clusterID, "--topic", trimmedTopic, "--key", trimmedKey, "--expected-version"}
 		cluster.startCommand(append(appendVersion, "0", "repeated")...).waitForExit(1, "version")
 		cluster.runCommand(append(appendVersion, "1", "second")...)
 		requireNoError(t, checkContains(cluster.runCommand("config", "get", "trim-grace-period"), "36500d"))

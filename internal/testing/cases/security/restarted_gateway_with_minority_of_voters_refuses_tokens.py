@@ -25,11 +25,18 @@ def check_restarted_gateway_appends():
         others = "{" + ",".join(voter.ip for voter in cluster.voters if voter not in reachable) + "}"
         drop_packets(f"ip saddr {gateway.ip} ip daddr {others}", f"ip saddr {others} ip daddr {gateway.ip}")
     wait_until(lambda: try_append("before-restart"), "an append through the gateway")
-    stop_members([gateway])
-    gateway.start_process()
-    is_acknowledged = poll_until(lambda: try_append("after-restart"), 25)
-    require(cluster.find_leader() not in reachable or IS_CONTROL, "the leadership moved to a voter that the gateway reaches")
-    expect(is_acknowledged, f"25 s after its restart, the gateway answers {responses[-1]}; /readyz passes: {gateway.is_ready()}")
+    # A restart shows nothing if the leadership has moved to a voter that the gateway reaches, as it can on a slow machine.
+    for attempt in range(5):
+        if cluster.find_leader() in reachable:
+            cluster.transfer_leadership(leader)
+        stop_members([gateway])
+        gateway.start_process()
+        expect(poll_until(lambda: try_append(f"after-restart-{attempt}"), 25),
+               f"25 s after its restart, the gateway answers {responses[-1]}; /readyz passes: {gateway.is_ready()}")
+        if cluster.find_leader() not in reachable:
+            break
+    else:
+        require(False, "the leadership moved to a voter that the gateway reaches, five times")
     return f"the restarted gateway acknowledged an append; /readyz passes: {gateway.is_ready()}"
 
 
