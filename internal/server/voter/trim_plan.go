@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -91,7 +92,7 @@ func (t *tieredLog) completeTrimRecord(ctx context.Context, commit event.LogPosi
 	return record, passed, err
 }
 
-// listSubscriptions returns the topics of the running Kafka groups. Unless includesAllGroups, it omits those with a generated ID and no offset.
+// listSubscriptions returns the topics of the running Kafka groups. Unless includesAllGroups, it omits those with a random ID and no offset.
 // passedGroups have no offset, and the previous trim has named them. They have no cursor to mark as passed, so each trim repeats their names.
 func (t *tieredLog) listSubscriptions(ctx context.Context, commit event.LogPosition, includesAllGroups bool,
 ) (subscriptions []logstate.Subscription, passedGroups []string, _ error) {
@@ -109,7 +110,7 @@ func (t *tieredLog) listSubscriptions(ctx context.Context, commit event.LogPosit
 		case hasOffsets[group]:
 		case slices.Contains(previous.NamedCursors, group):
 			passedGroups = append(passedGroups, group)
-		case !includesAllGroups && logstate.GetCursorPattern(group) != group:
+		case !includesAllGroups && isRandomGroupID(group):
 			continue
 		}
 		topics, err := kafkagroup.ListSubscribedTopics(entry)
@@ -121,6 +122,20 @@ func (t *tieredLog) listSubscriptions(ctx context.Context, commit event.LogPosit
 		}
 	}
 	return subscriptions, passedGroups, nil
+}
+
+var (
+	consoleGroupID = regexp.MustCompile(`^console-consumer-[0-9]+$`)
+	hexWord        = regexp.MustCompile(`(?:^|[^0-9a-z])([0-9a-f]{8,})\b`)
+	mixedHexDigits = regexp.MustCompile(`[0-9][a-f]+[0-9]|[a-f][0-9]+[a-f]`)
+)
+
+// isRandomGroupID reports whether group has a part that no person would choose. It is stricter than logstate.GetCursorPattern,
+// because a false result only stops the retention with a warning, and a true one lets it remove unread records.
+func isRandomGroupID(group string) bool {
+	return consoleGroupID.MatchString(group) || slices.ContainsFunc(hexWord.FindAllStringSubmatch(strings.ToLower(group), -1), func(match []string) bool {
+		return mixedHexDigits.MatchString(match[1])
+	})
 }
 
 // inspectState calls inspect once this voter's state covers commit.
