@@ -149,8 +149,8 @@ func (r *Reader) MeasureObjectsAfter(ctx context.Context, catalog Catalog, trimm
 
 // checkInheritedObjects fails if another cluster's trim has expired objects that the log of this voter, which is to start a cluster, still has.
 // Only a cluster with a key in the archive keeps them. One that has formed writes such a key first, and a deleter states its expiry
-// before its survey, so at least one of the two sees the other.
-func (a *Archiver) checkInheritedObjects(ctx context.Context, parentID event.ClusterID) error {
+// before its survey, so at least one of the two sees the other. Without isForming, an expired object that still exists is no error.
+func (a *Archiver) checkInheritedObjects(ctx context.Context, parentID event.ClusterID, isForming bool) error {
 	catalog := a.getRecord().Catalog
 	start := findTrim(a.voter).Last
 	if start.Index < catalog.GetStart().Index {
@@ -159,7 +159,7 @@ func (a *Archiver) checkInheritedObjects(ctx context.Context, parentID event.Clu
 	if start.Index >= min(catalog.GetLast().End.Index, a.voter.GetBase().Index) {
 		return nil
 	}
-	if clusterID := a.voter.GetClusterID(); !clusterID.IsZero() && clusterID != parentID {
+	if clusterID := a.voter.GetClusterID(); isForming && !clusterID.IsZero() && clusterID != parentID {
 		// A rehearsal may have only read access, and then keeps no object at any time.
 		if err := a.newWriter(clusterID).RegisterVoter(ctx, a.config.Name); err != nil && !objectstore.IsAccessDenied(err) {
 			return err
@@ -173,6 +173,9 @@ func (a *Archiver) checkInheritedObjects(ctx context.Context, parentID event.Clu
 	isMissing := errors.Is(err, objectstore.ErrMissing)
 	if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, objectstore.ErrOffline) {
 		return err
+	}
+	if !isMissing && !isForming {
+		return nil
 	}
 	survey, err := a.reader.surveyClusters(ctx)
 	if errors.Is(err, ErrDamaged) && !isMissing {

@@ -21,14 +21,15 @@ func (a *Archiver) CheckParent(ctx context.Context, lineage Lineage, acceptsLoss
 	return a.checkParentFrom(ctx, lineage, inherited, acceptsLoss)
 }
 
-// CheckNewRehearsal repeats, in a rehearsal that has formed and has no events of its own, the check that a trim of the parent may have overtaken.
-// CompleteSuccession does that for a successor.
-func (a *Archiver) CheckNewRehearsal(ctx context.Context) error {
+// CheckRehearsal repeats, in a rehearsal that has formed, the check that a trim of the parent may have overtaken.
+// CompleteSuccession does that for a successor. isNew means that it has formed in this process. Otherwise, or once it has
+// events of its own, an expiry may be a later one that keeps its objects, so only a missing object is an error.
+func (a *Archiver) CheckRehearsal(ctx context.Context, isNew bool) error {
 	lineage, exists := a.getLineage(a.voter.GetClusterID())
-	if !exists || lineage.Purpose != PurposeRehearsal || a.voter.GetLeadership().Commit.EndOffset > lineage.ForkOffset {
+	if !exists || lineage.Purpose != PurposeRehearsal {
 		return nil
 	}
-	return a.checkInheritedObjects(ctx, lineage.ParentID)
+	return a.checkInheritedObjects(ctx, lineage.ParentID, isNew && a.voter.GetLeadership().Commit.EndOffset <= lineage.ForkOffset)
 }
 
 // checkParentFrom takes the last archived object that this voter's log refers to, or zero.
@@ -44,7 +45,7 @@ func (a *Archiver) checkParentFrom(ctx context.Context, lineage Lineage, inherit
 	if err := a.CheckSuccessor(ctx, lineage); err != nil || acceptsLoss {
 		return err
 	}
-	if err := a.checkInheritedObjects(ctx, lineage.ParentID); err != nil || lineage.Purpose != PurposeSupersede {
+	if err := a.checkInheritedObjects(ctx, lineage.ParentID, true); err != nil || lineage.Purpose != PurposeSupersede {
 		return err
 	}
 	return a.checkParentEnd(ctx, lineage, inherited)

@@ -91,11 +91,11 @@ func (r *creation) createCluster(ctx context.Context, command service.ClusterCom
 	return c.tieredLog.completeSuccession(ctx, command.AcceptsLoss, false)
 }
 
-// checkNewRehearsal ends the command that has formed the cluster in this process. Once it has passed, the parent's later trims keep the objects.
+// checkNewRehearsal ends the command that forms the cluster, and its repeats. Once it has passed, the parent's later trims keep the objects.
 func (r *creation) checkNewRehearsal(ctx context.Context, acceptsLoss bool) error {
 	archiver, isNew := r.consensus.tieredLog.archiver, r.restoredTail != nil || r.consensus.forker.getOrder() != nil
-	if archiver != nil && isNew && !acceptsLoss && !r.isRehearsalChecked.Load() {
-		if err := archiver.CheckNewRehearsal(ctx); err != nil {
+	if archiver != nil && !acceptsLoss && !r.isRehearsalChecked.Load() {
+		if err := archiver.CheckRehearsal(ctx, isNew); err != nil {
 			return problem.Convert(err, problem.InvalidRequest)
 		}
 	}
