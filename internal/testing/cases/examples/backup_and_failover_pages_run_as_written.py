@@ -33,7 +33,7 @@ def run_backups_page(cluster, acknowledged):
 
 
 def run_failover_page(old_cluster, follower, acknowledged):
-    plan, restore, verify, create, resume = list_blocks("failover.md")
+    plan, restore, verify, create, copy_lost_events, resume = list_blocks("failover.md")
     new_cluster = set_voter_count(Cluster("recovery", voter_flags=create_archive_flags()), 3)
     new_cluster.creates_automatically = False
     stop_members(old_cluster.members)
@@ -54,6 +54,9 @@ def run_failover_page(old_cluster, follower, acknowledged):
     old_leader = old_cluster.find_leader()
     expect(not old_leader.try_append(1), "the superseded cluster acknowledged an append")
     wait_until(lambda: all(voter.is_ready() for voter in old_cluster.voters), "the old voters to be ready")
+    new_cluster.start_until_ready()
+    run_block(copy_lost_events)
+    stop_members(new_cluster.voters)
     run_block(resume)
     expect(old_leader.try_append(10), "the resumed cluster acknowledges nothing")
 
