@@ -23,8 +23,8 @@ def check_cluster_resumes():
     wait_until(lambda: are_ready(cluster.voters), "the voters to be ready")
     survivor, restarted = cluster.voters[0], cluster.voters[1:4]
     survivor.append_events("before", 5)
-    for path in [] if IS_CONTROL else Path("/dev/shm").iterdir():  # The harness has mounted a private tmpfs there.
-        shutil.rmtree(path)
+    for path in [] if IS_CONTROL else list(Path("/dev/shm").iterdir()):  # The harness has mounted a private tmpfs there.
+        shutil.rmtree(path.rename(path.with_suffix(".removed")))  # A voter may create its directory again during the removal.
     for index in range(12):
         survivor.append_events(f"second-{index}", 1)
         time.sleep(1)
