@@ -36,7 +36,7 @@ const (
 	WaitReasonAssignment
 	// WaitReasonClonedDirectory means that a majority has never known this directory's epoch.
 	WaitReasonClonedDirectory
-	// WaitReasonOldRelease is WaitReasonUnprovenDisk for a log of v0.1.0 or v0.2.0, which AttestIntact does not help.
+	// WaitReasonOldRelease is WaitReasonUnprovenDisk for a log of v0.1.0 or v0.2.0, or without a committed batch, which AttestIntact does not help.
 	WaitReasonOldRelease
 	// WaitReasonSupersededDisk is WaitReasonLostMajority for a disk that only looks like an old image. AttestIntact removes it from the count.
 	WaitReasonSupersededDisk
@@ -77,7 +77,7 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 		waitReason, isMissing = WaitReasonUnknownAttestation, r.hasUnknownAttestedEpoch
 	case r.countPeers(func(id VoterID) bool { return r.recovery.hasMissedFence[id] && r.isInContact(id) }) > 0:
 		isMissing = func(id VoterID) bool { return !r.isInContact(id) || r.recovery.hasMissedFence[id] }
-		if waitReason = WaitReasonUnansweredFence; !r.mayBeIntact() || r.isFromOldRelease() {
+		if waitReason = WaitReasonUnansweredFence; !r.mayBeIntact() || r.lacksAttestableLevel() {
 			waitReason = WaitReasonUnansweredFenceAfterLoss
 		}
 	case r.phase == PhaseAsking || r.lacksRestoreSource():
@@ -107,11 +107,17 @@ func (r *Replica) excludesAttestedPeer() bool {
 		(r.countsAsLost() || r.isMajorityWithSelf(isAttestable))
 }
 
+// lacksAttestableLevel is false once a running peer states an epoch. This voter adopts that epoch when an attestation
+// confirms the peer, and only then its own attestation makes it trusted.
+func (r *Replica) lacksAttestableLevel() bool {
+	return r.isFromOldRelease() && r.countPeers(func(id VoterID) bool { return r.IsHeard(id) && r.epochProof.statedEpochs[id] != 0 }) == 0
+}
+
 func (r *Replica) findDiskWaitReason() WaitReason {
 	switch {
 	case !r.mayBeIntact():
 		return WaitReasonLostDisk
-	case r.isFromOldRelease():
+	case r.lacksAttestableLevel():
 		return WaitReasonOldRelease
 	}
 	return WaitReasonUnprovenDisk

@@ -7,14 +7,13 @@ import shutil
 
 from harness import (IS_CONTROL, Cluster, are_ready, clone_directory, expect, list_warnings, poll_until, require, run_case, start_members, stop_members,
                      wait_until)
-from lib_known import cut_power, get_requested_attestation, run_recover, wait_until_stored
+from lib_known import cut_power, get_requested_attestation, run_recover
 
 
 def check_image(name, is_loss_known):
     cluster = Cluster(name).start_until_ready()
     attested, imaged, absent = cluster.voters[:3], cluster.voters[2], cluster.voters[3]
     acknowledged = absent.append_events("before", 5)
-    wait_until_stored(cluster.voters, "before-4")
     cut_power(cluster.voters)
     clone_directory(imaged.data_directory, f"images/{name}")
     start_members(attested)

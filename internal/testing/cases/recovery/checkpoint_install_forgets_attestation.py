@@ -5,7 +5,7 @@ Expected: three waiting voters suffice to resume, so an append is acknowledged w
 Control: the voter is not down before the power loss, so it needs no checkpoint."""
 from harness import IS_CONTROL, Cluster, create_archive_flags, expect, list_states, require, run_case, start_members, stop_members, wait_until
 from lib_design import append_random_events, get_local_start_offset
-from lib_known import cut_power, get_requested_attestation, run_recover, wait_until_stored
+from lib_known import cut_power, get_requested_attestation, run_recover
 
 
 def check_cluster_resumes():
@@ -13,7 +13,6 @@ def check_cluster_resumes():
     leader = cluster.find_leader()
     lagging, second, *_ = [voter for voter in cluster.voters if voter is not leader]
     leader.append_events("before", 5)
-    wait_until_stored(cluster.voters, "before-4")
     if not IS_CONTROL:
         stop_members([lagging])
     append_random_events(leader, "large", 200, 1000 << 10)
