@@ -1,10 +1,29 @@
 # hang-2260: All voters wait beside an attested epoch that three of them lack
 
-This bug is open, and not traced. CI found it at `d0de0574`, after 100,800 other seeds had passed on the same product code. No safety check failed.
+**Found by** CI's simulator: `go test ./internal/testing/sim -run '^TestSeeds$' -first-seed 547316674 -seeds 1` at `1fc3ecbd`. No safety check failed.
 
-    go test ./internal/testing/sim -run '^TestSeeds$' -first-seed 547316674 -seeds 1
+**How it showed.** A, D and E had `WaitReasonUnknownAttestation` and waited for B, which had `WaitReasonClonedDirectory`. C had lost its disk.
 
-Only the first batch is committed. A, D and E have `WaitReasonUnknownAttestation` and wait for B, which has `WaitReasonClonedDirectory`. C has lost its disk.
-The simulator's operator applies none of its remedies there. The seed passes at `26864944`, but its schedule may differ, so we do not know whether this is a regression.
+**Cause.** A trace of each write of the epochs gave this history:
 
-CI derives its seeds from the source tree, so the commit that lists this bug no longer runs that seed. It still fails.
+1. A, B and D fence on an attestation. B takes an attested epoch, which only A and D list.
+2. After a power cut, B runs with a copied directory. It reports to the cold start as a learner, and no leader assigns it. E3 drops B's epoch.
+3. After another power cut, B returns with the directory of step 1. Its peers deny the epoch, and need its report.
+
+The fix of hang-1901 lets such a directory recover, but both of its conditions failed. B's slot had never been verified under a higher number,
+and B's log was ahead of every commit position, although it was a prefix of three peers' logs.
+
+**Fix.** Each condition has a second proof, argued in `docs/safety.md`:
+
+- A confirmed peer has an epoch that all five slots stored, and the directory lacks it. Every intact directory lists such an epoch, which the model now checks.
+  A full list of 96 epochs proves nothing.
+- A confirmed peer states, with `FlagContainsLog`, that its log has the directory's last batch.
+
+**Rejected.** Accepting a log that is merely behind a peer's: that peer's uncommitted tail can be replaced by a log that a clone's wins against.
+Discarding the log of a proven lost disk: it may be the last copy if more than two disks are lost.
+
+**What remains** is a documented limit: an image with a dropped epoch whose last batch no peer has waits until it is emptied. The peers' warning blamed
+another voter's disk for that, and now names this remedy too.
+
+**Tests.** `TestImageThatMissedAColdStartRecoversAfterAPowerCut`, with the planted bugs `missed-epoch-proves-no-image` and `peer-contains-every-log`.
+`TestImageWithADroppedEpochAndAnUnprovenBatchWaitsUntilItIsEmptied` tests the remedy. Its last batch used to be on two peers, which is now a proof, so it has a batch that only the image has.

@@ -66,17 +66,19 @@ var remedies = map[raft.WaitReason]remedy{
 		attestation: service.AttestNotRestored,
 	},
 	raft.WaitReasonOldRelease: {
-		text:            "after a reboot this voter cannot prove that its disk is current, and a log of v0.1.0 or v0.2.0 allows no attestation; start MISSING",
+		text: "after a reboot this voter cannot prove that its disk is current, and a log of v0.1.0 or v0.2.0 allows no attestation, " +
+			"nor does one without a committed batch; start MISSING",
 		noneMissingText: "after a reboot this voter cannot prove that its disk is current; " + allAnswerText,
 	},
 	raft.WaitReasonAssignment: {text: "this voter has a new data directory, and waits for the leader to assign it its slot; " +
 		"if that lasts, stop any other process at this address, and follow the other voters' warnings"},
-	raft.WaitReasonClonedDirectory: {text: "this voter's data directory has run in a clone of the cluster, which most voters never knew; " +
-		"restart this voter with its own directory or an empty one. If you know that this is its own, keep it, because it may have the last copy " +
+	raft.WaitReasonClonedDirectory: {text: "this voter's data directory has run in a clone of the cluster, which most voters never knew, or comes from an image; " +
+		"restart this voter with its own directory or an empty one. If you know that this is its own and no image, keep it, because it may have the last copy " +
 		"of acknowledged events: another voter's disk then comes from an image, so empty that one, or else run `quorlog restore`"},
 	raft.WaitReasonUnknownAttestation: {text: "these voters resumed on an attestation that this voter has no record of: MISSING. If that was in this " +
 		"cluster, they may have the last copies of acknowledged events, and a voter that resumed with them has since returned from an image; " +
-		"restart that voter with an empty data directory. If it was in a clone, restart them with their own directories or empty ones"},
+		"restart that voter with an empty data directory. If it was in a clone, or if their own disks come from images, " +
+		"restart them with their own directories or empty ones"},
 	raft.WaitReasonUnprovenOrigin: {
 		text: "this voter's log ends in batches that most voters lack, and it cannot prove that it wrote them in this cluster. If its data directory " +
 			"has run in a clone of the cluster, restart it with its own directory or an empty one. If another voter's disk comes from an image, " +

@@ -8,12 +8,11 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-// dropAttestedEpoch returns a directory of C whose attested epoch no peer lists, because only A and B did at the next cold start.
-// C has recovered from an earlier image. All voters end verified, and without a leader.
-func (s *script) dropAttestedEpoch() (directory *vfs.Memory) {
+// fenceOnAttestation gives each of A, B and C an attested epoch of its own, because no report comes from a verified voter.
+// It returns the directory that C had before that.
+func (s *script) fenceOnAttestation() (earlierImage *vfs.Memory) {
 	attested := []*voter{s.a, s.b, s.c}
 	applyToEach((*voter).cutPower, s.voters...)
-	// No report comes from a verified voter, so each of the three takes an epoch of its own.
 	reports := s.holdMessages(raft.KindFenceReply, anyVoter, attested...)
 	applyToEach((*voter).start, attested...)
 	s.runFor(raft.PauseTimeout)
@@ -27,23 +26,37 @@ func (s *script) dropAttestedEpoch() (directory *vfs.Memory) {
 		}
 		return len(links) == 6
 	})
-	earlierImage := s.c.disk.data.Clone()
+	earlierImage = s.c.disk.data.Clone()
 	reports.stopCollecting()
 	s.deliverMessages(reports)
 	s.waitForVerification(attested...)
-	s.commitAppend("attested")
+	return earlierImage
+}
+
+// dropEpochOfC returns the directory of C, whose attested epoch no peer lists afterwards, because only A and B did at the next cold start.
+// C runs with substitute in that cold start. Its peers end verified, and without a leader.
+func (s *script) dropEpochOfC(substitute *vfs.Memory) (directory *vfs.Memory) {
 	applyToEach((*voter).cutPower, s.voters...)
 	s.runFor(settleDelay)
 	directory, epoch := s.c.disk.data.Clone(), s.c.disk.state.Epochs.Current
 	isListedByA := func() bool { return slices.Contains(s.a.disk.state.Epochs.Known[:], epoch|1) }
 	s.expectTrue(isAttestedEpoch(epoch) && isListedByA(), "A lists the attested epoch of C")
 
-	s.c.replaceDisk(earlierImage)
+	s.c.replaceDisk(substitute)
 	s.allowCandidates()
 	s.startAll()
-	s.waitForVerification(s.voters...)
+	s.waitForVerification(s.a, s.b, s.d, s.e)
 	s.runFor(settleDelay)
 	s.expectTrue(!isListedByA(), "A has dropped that epoch")
+	return directory
+}
+
+// dropAttestedEpoch is dropEpochOfC after a commit. C has recovered from an earlier image.
+func (s *script) dropAttestedEpoch() (directory *vfs.Memory) {
+	earlierImage := s.fenceOnAttestation()
+	s.commitAppend("attested")
+	directory = s.dropEpochOfC(earlierImage)
+	s.waitForVerification(s.c)
 	return directory
 }
 
@@ -55,12 +68,14 @@ func (s *script) restartAllWithDirectoryOfC(directory *vfs.Memory) {
 	s.startAll()
 }
 
+var wipesBesideC = map[string]func(*script) []*voter{
+	"no wipe":  func(*script) []*voter { return nil },
+	"one wipe": func(s *script) []*voter { return []*voter{s.e} },
+}
+
 // This is hang-1901.
 func TestImageWithADroppedEpochRecoversAfterAPowerCut(t *testing.T) {
-	for name, listWipedVoters := range map[string]func(*script) []*voter{
-		"no wipe":  func(*script) []*voter { return nil },
-		"one wipe": func(s *script) []*voter { return []*voter{s.e} },
-	} {
+	for name, listWipedVoters := range wipesBesideC {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
 				directory := s.dropAttestedEpoch()
@@ -76,12 +91,38 @@ func TestImageWithADroppedEpochRecoversAfterAPowerCut(t *testing.T) {
 	}
 }
 
-// No peer's disk shows that the last batch of C is committed, so that batch may be a clone's.
+// This is hang-2260. The slot of C has not been verified since the image, and no peer's disk shows that the last batch of C is committed.
+func TestImageThatMissedAColdStartRecoversAfterAPowerCut(t *testing.T) {
+	for name, listWipedVoters := range wipesBesideC {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.fenceOnAttestation()
+				s.commitAppend("attested")
+				directory := s.dropEpochOfC(vfs.NewMemory())
+				applyToEach((*voter).wipeDisk, listWipedVoters(s)...)
+				s.restartAllWithDirectoryOfC(directory)
+				s.waitForVerification(s.voters...)
+				s.commitAppend("next")
+			})
+		})
+	}
+}
+
+// No peer has the last batch of C, so that batch may be a clone's.
 func TestImageWithADroppedEpochAndAnUnprovenBatchWaitsUntilItIsEmptied(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.restartAllWithDirectoryOfC(s.dropAttestedEpoch())
+		s.allowCandidates()
+		earlierImage := s.fenceOnAttestation()
+		s.electLeader(s.c)
+		s.commitAppend("attested")
+		s.holdMessages(raft.KindAppend, s.c, anyVoter)
+		s.submitAppend(s.gateways[0], "only-on-c", "")
+		s.runFor(settleDelay)
+		s.filters = nil
+		s.restartAllWithDirectoryOfC(s.dropEpochOfC(earlierImage))
 		s.expectNoElection()
 		s.expectWaitReason(s.c, raft.WaitReasonClonedDirectory)
+		s.expectWaitReason(s.a, raft.WaitReasonUnknownAttestation, s.c)
 		s.c.restartWiped()
 		s.waitForVerification(s.voters...)
 		s.commitAppend("next")
