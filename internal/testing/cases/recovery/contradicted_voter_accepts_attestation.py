@@ -7,13 +7,14 @@ import time
 
 from harness import IS_CONTROL, Cluster, clone_directory, expect, poll_until, run_case, start_members, wait_until
 from lib_clone import run_drill
-from lib_known import cut_power, describe_warnings, get_requested_attestation, run_recover
+from lib_known import cut_power, describe_warnings, get_requested_attestation, run_recover, wait_until_stored
 
 
 def check_attestation_is_refused():
     cluster = Cluster().start_until_ready()
     a, b, c, d, e = cluster.voters
     acknowledged = a.append_events("before", 5)
+    wait_until_stored(cluster.voters, "before-4")  # A, B and C later restart alone, so each needs its first marker.
     copy = run_drill(cluster, 30, transfer_count=4)
     start_members([a, b, c])
     acknowledged |= a.append_events("payment", 10)
