@@ -127,7 +127,7 @@ func TestIndexOfEveryReleaseMovesToTheArchive(t *testing.T) {
 			fixture.config.Archive.CheckpointEventCount = windowEventCount / 2
 			cluster := fixture.startCluster()
 			offset := cluster.archiveRequestID("upgraded")
-			startOffset := waitForValue(t, cluster.GetMember("voter-1").FetchStatus).StartOffset
+			startOffset := fetchFixtureStart(t, cluster.GetMember("voter-1"))
 			requireDuplicatesBetween(t, connectToMember(t, cluster.GetMember("voter-1")), startOffset, offset+1)
 			cluster.requireIntactDisks()
 		})

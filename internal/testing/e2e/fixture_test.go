@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
 // From v0.4.0 on, a fixture's log is trimmed, and with it the only event of this key.
@@ -57,7 +58,7 @@ func (f *fixture) requireStoredData(outputDirectory string) {
 	requireGroupsToResume(t, cluster)
 	receipt, err := cluster.native.Append(t.Context(), "new", client.Event{})
 	requireNoError(t, err)
-	startOffset := waitForValue(t, cluster.GetMember("voter-1").FetchStatus).StartOffset
+	startOffset := fetchFixtureStart(t, cluster.GetMember("voter-1"))
 	requireDuplicatesBetween(t, connectToMember(t, cluster.GetMember("voter-1")), startOffset, receipt.Offset)
 	if startOffset > 0 {
 		// Each fixture is restored or forked, so an expected version needs the cluster's ID.
@@ -107,4 +108,14 @@ func requireGroupsToResume(t *testing.T, cluster kafkaCluster) {
 		}
 		consumer.Close()
 	}
+}
+
+// fetchFixtureStart returns the start of the log. appendAndTrim has removed at most one event.
+func fetchFixtureStart(t *testing.T, voter localcluster.Member) event.Offset {
+	t.Helper()
+	startOffset := waitForValue(t, voter.FetchStatus).StartOffset
+	if startOffset > 1 {
+		t.Fatalf("the fixture's log starts at offset %d, expected 0 or 1", startOffset)
+	}
+	return startOffset
 }

@@ -56,6 +56,17 @@ func TestFullNamespaceEvictsTheOldestGroupBelowLevel4AndKeepsProducers(t *testin
 	}
 }
 
+func TestNoProducerEvictsAGroupFromLevel5(t *testing.T) {
+	store, ctx := NewStore(servicetest.NewState(2), func() wire.FeatureLevel { return wire.FeatureLevel5 }), t.Context()
+	written, err := createGroup(t, store, "billing")
+	_, firstError := store.LocateBatch(ctx, ProducerKey{ID: 0}, BatchHeader{Epoch: 1})
+	// The first producer's fence is recent, so the full namespace has nothing to evict.
+	_, refusal := store.LocateBatch(ctx, ProducerKey{ID: 1}, BatchHeader{Epoch: 1})
+	if stored, _ := store.GetGroupEntry(ctx, "billing"); stored != written || errors.Join(err, firstError) != nil || refusal == nil {
+		t.Errorf("the group has the entry %+v after the errors %v, %v and %v, expected %+v after only the last", stored, err, firstError, refusal, written)
+	}
+}
+
 func TestNothingEvictsAGroupFromLevel4(t *testing.T) {
 	store, ctx := NewStore(servicetest.NewState(2), func() wire.FeatureLevel { return wire.FeatureLevel4 }), t.Context()
 	written, err := createGroup(t, store, "billing")
