@@ -26,6 +26,8 @@ type ReadSupport struct {
 	Versions ConditionStore
 	// AdvanceLogTime, unless nil, commits a batch without events, which gives an idle log a current timestamp.
 	AdvanceLogTime func(ctx context.Context) error
+	// GetLogStart, unless nil, is Backend.GetLogStart.
+	GetLogStart func() event.LogPosition
 	// ObserveRead, unless nil, receives the result of each read that its client has not canceled.
 	ObserveRead func(request ReadRequest, duration time.Duration, err error)
 	// TailCount is the number of open tails, and FilteredTailCount that of those with a filter.

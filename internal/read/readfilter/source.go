@@ -28,7 +28,7 @@ func NewSource(log service.Reader, support *service.ReadSupport, memory *budget.
 		source = &topicStartReader{source: source, support: support, filter: request.Filter}
 	}
 	if !request.Until.IsZero() {
-		source = untilReader{source: source, log: log, until: request.Until, advanceLogTime: support.AdvanceLogTime}
+		source = untilReader{source: source, log: log, until: request.Until, advanceLogTime: support.AdvanceLogTime, getLogStart: support.GetLogStart}
 	}
 	return source
 }

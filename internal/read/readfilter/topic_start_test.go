@@ -102,3 +102,21 @@ func TestPeriodWhoseEndIsTrimmedEndsAtItsLastKnownBatch(t *testing.T) {
 		t.Errorf("NextOffset is %d and IsUntilReached %t, expected 2 and true; error %v", result.NextOffset, result.IsUntilReached, err)
 	}
 }
+
+func TestPeriodEndsAtTheStartOfTheLogOnlyIfNoLaterEventIsTrimmed(t *testing.T) {
+	const startOffset = 60
+	source := servicetest.FillLog(t, 100, 1, 1)
+	page, err := source.Read(t.Context(), service.ReadRequest{From: startOffset - 1, Limit: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	start := page.Batches[0].LogPosition()
+	page.From, page.Batches = 2, page.Batches[1:] // The source has skipped the trimmed range.
+	log := searchedLog{trimmedLog{Reader: source, ends: service.TopicEnds{LogStart: startOffset}}}
+	for until, expected := range map[event.Timestamp]event.Offset{start.Timestamp: 2, start.Timestamp + 1: startOffset} {
+		reader := untilReader{source: fixedReader{page: page}, log: log, until: until.Time(), getLogStart: func() event.LogPosition { return start }}
+		if result, err := reader.Read(t.Context(), service.ReadRequest{}); err != nil || result.NextOffset != expected || !result.IsUntilReached {
+			t.Errorf("NextOffset is %d and IsUntilReached %t, expected %d and true; error %v", result.NextOffset, result.IsUntilReached, expected, err)
+		}
+	}
+}

@@ -19,8 +19,9 @@ type untilReader struct {
 	// source supplies the pages, and log is the Reader below it that omits no batch.
 	source, log service.Reader
 	until       time.Time
-	// advanceLogTime may be nil.
+	// advanceLogTime and getLogStart may be nil.
 	advanceLogTime func(context.Context) error
+	getLogStart    func() event.LogPosition
 }
 
 func (r untilReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
@@ -115,8 +116,12 @@ func (r untilReader) truncateOmittedRange(ctx context.Context, page service.Page
 	// A search by time that finds no event would need a leader, so the page's last event is read first.
 	request := service.ReadRequest{From: page.NextOffset - 1, Limit: 1, Consistency: service.ConsistencyFollower, MinEndOffset: page.NextOffset}
 	last, err := r.log.Read(ctx, request)
-	if errors.Is(err, problem.Trimmed) {
-		return page, nil // The page ends at the start of the log, before which no reader continues.
+	if startOffset, isTrimmed := service.GetStartOffset(err); isTrimmed {
+		// Another page below the start is not the period's last, because its reader may have lost events.
+		if (page.IsUntilReached || page.NextOffset == startOffset) && r.mayHaveTrimmedUntil(startOffset) {
+			page.NextOffset, page.IsUntilReached = r.findProvenEnd(page), true
+		}
+		return page, nil
 	} else if err != nil || r.isBeforeUntil(last) {
 		return page, err
 	}
@@ -131,11 +136,22 @@ func (r untilReader) truncateOmittedRange(ctx context.Context, page service.Page
 	if first.From > provenEnd {
 		request.From, request.Since = first.From-1, time.Time{}
 		if _, err = r.log.Read(ctx, request); errors.Is(err, problem.Trimmed) {
-			first.From, err = provenEnd, nil
+			if err = nil; r.mayHaveTrimmedUntil(first.From) {
+				first.From = provenEnd
+			}
 		}
 	}
 	page.NextOffset, page.IsUntilReached = min(max(first.From, page.From), page.NextOffset), true
 	return page, err
+}
+
+// mayHaveTrimmedUntil is false if the last trimmed batch proves that all events below startOffset are before until.
+func (r untilReader) mayHaveTrimmedUntil(startOffset event.Offset) bool {
+	if r.getLogStart == nil {
+		return true
+	}
+	start := r.getLogStart()
+	return start.EndOffset < startOffset || start.Timestamp >= event.Timestamp(r.until.UnixNano())
 }
 
 // isBeforeUntil reports whether page itself proves that all offsets that it covers are before until.

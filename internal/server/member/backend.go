@@ -44,6 +44,7 @@ func (h *Host) newBackend(role Role) (_ service.Backend, runQuotas func(context.
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
 	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, Topics: backend.TopicRegistry, PartitionEnds: backend.PartitionEndFinder, Versions: backend.ConditionStore}
 	backend.ReadSupport.AdvanceLogTime = (&logstate.TimeAdvancer{State: h.State}).AdvanceLogTime
+	backend.ReadSupport.GetLogStart = h.Uplink.GetLogStart
 	backend.Authenticator = h.Identity.Authenticator
 	backend.HTTPConnections, backend.KafkaConnections = h.clientCounters.http, h.clientCounters.kafka
 	backend.Drain = h.Drain

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 )
@@ -13,6 +14,13 @@ import (
 func IsCursorNamed(name string, names []string) bool {
 	group, _, _ := ParseCursorName(name)
 	return slices.Contains(names, name) || slices.Contains(names, group)
+}
+
+// ListGroupNames returns the elements of names that are group, or one of its cursors.
+func ListGroupNames(names []string, group string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return !strings.HasPrefix(name, group) || !IsCursorNamed(name, []string{group})
+	})
 }
 
 var partitionCursorName = regexp.MustCompile(`^(.+)@([^@:]+):(0|[1-9][0-9]{0,8})$`)

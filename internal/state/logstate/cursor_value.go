@@ -20,6 +20,9 @@ const (
 	rewoundFlag       = 0x40
 )
 
+// passEndFlag needs feature level 5, and means that the value ends with PassEndOffset.
+const passEndFlag = 0x80
+
 // CursorValue has the fields of service.Cursor that the value of a key under CursorPrefix holds, without its attachment.
 type CursorValue struct {
 	NextOffset       event.Offset
@@ -28,11 +31,13 @@ type CursorValue struct {
 	IsPassed         bool
 	IsMovedByAppend  bool
 	IsRewound        bool
+	// PassEndOffset needs HasNoKafkaOffset and IsPassed. Once the group has saved another cursor, the pass covers only the events before it.
+	PassEndOffset event.Offset
 }
 
 // Encode returns:
 //
-//	version and flags u8 | next offset uvarint | [owner bytes]
+//	version and flags u8 | next offset uvarint | [owner bytes] | [pass end offset uvarint]
 func (v CursorValue) Encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{unownedValueVersion}}
 	encoder.PutUvarint(uint64(v.NextOffset))
@@ -52,6 +57,10 @@ func (v CursorValue) Encode() []byte {
 	if v.IsRewound {
 		encoder.Buffer[0] |= rewoundFlag
 	}
+	if v.PassEndOffset > 0 {
+		encoder.Buffer[0] |= passEndFlag
+		encoder.PutUvarint(uint64(v.PassEndOffset))
+	}
 	return encoder.Buffer
 }
 
@@ -59,7 +68,7 @@ func (v CursorValue) Encode() []byte {
 func DecodeCursorValue(value []byte) (CursorValue, error) {
 	decoder := wire.NewDecoder(value)
 	header := decoder.ReadUint8()
-	version := header &^ (passedFlag | movedByAppendFlag | rewoundFlag)
+	version := header &^ (passedFlag | movedByAppendFlag | rewoundFlag | passEndFlag)
 	if version != unownedValueVersion && version != ownedValueVersion {
 		decoder.CheckVersion("cursor", uint32(version), resetValueVersion)
 	}
@@ -73,6 +82,9 @@ func DecodeCursorValue(value []byte) (CursorValue, error) {
 		if decoded.Owner = decoder.ReadString(); decoded.Owner == "" {
 			decoder.Failf("a cursor of version %d has no owner", version)
 		}
+	}
+	if header&passEndFlag != 0 {
+		decoded.PassEndOffset = event.Offset(decoder.ReadUvarint())
 	}
 	return decoded, decoder.Finish()
 }

@@ -185,6 +185,7 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		m.startCountingCreated(record.Key)
 		m.coverUnregisteredEvents(record.Key, m.logPosition.EndOffset)
 		m.addVersionedTopic(record.Key)
+		m.endRunningPass(record.Key)
 	case record.Value == nil && strings.HasPrefix(record.Key, TopicPrefix):
 		delete(m.topicEnds, strings.TrimPrefix(record.Key, TopicPrefix))
 	}

@@ -21,9 +21,18 @@ type topicEnds struct {
 	gaps [][]partitionGap
 }
 
-// restartCount follows events of which no summary has the partitions. All of those precede offset.
-func (t *topicEnds) restartCount(offset event.Offset) {
-	t.countedFrom, t.partitions, t.hasStatedStarts, t.gaps = offset, nil, false, nil
+// restartCount follows events of the topic name of which no summary has the partitions. All of those precede offset.
+// From feature level 5 the partitions keep their starts, which only a trim can change.
+func (m *Machine) restartCount(name string, offset event.Offset) {
+	ends, previous := m.topicEnds[name], m.GetTopicEnds(name)
+	ends.countedFrom, ends.partitions, ends.hasStatedStarts, ends.gaps = offset, nil, false, nil
+	if m.featureLevel >= wire.FeatureLevel5 && previous.LogStart > 0 {
+		changes := make([]startChange, ends.partitionCount)
+		for index := range changes {
+			changes[index].next = previous.GetStartOffset(event.Partition(index))
+		}
+		ends.setStarts(changes)
+	}
 }
 
 // startCounting follows the registration of the topic with key, or the rise to feature level 4.
@@ -63,7 +72,7 @@ func (m *Machine) countEvents(batch event.Batch) {
 		case ends == nil:
 		case summary.PartitionCount != 0 && summary.PartitionCount != ends.partitionCount:
 			// The leader had a checkpoint of another history, and had not yet compared it with its log.
-			ends.restartCount(batch.EndOffset())
+			m.restartCount(summary.Topic, batch.EndOffset())
 		default:
 			if m.featureLevel >= wire.FeatureLevel5 {
 				ends.addGaps(summary.Tallies, batch.FirstOffset())
@@ -87,14 +96,14 @@ func (t *topicEnds) addTallies(tallies []event.PartitionTally, firstOffset event
 func (m *Machine) restartCounts(batch event.Batch) {
 	listedCount := 0
 	for name := range batch.IterateTopics {
-		if ends := m.topicEnds[name]; ends != nil {
-			ends.restartCount(batch.EndOffset())
+		if m.topicEnds[name] != nil {
+			m.restartCount(name, batch.EndOffset())
 		}
 		listedCount++
 	}
 	if listedCount >= event.MaxAutomaticTopics {
-		for _, ends := range m.topicEnds {
-			ends.restartCount(batch.EndOffset())
+		for name := range m.topicEnds {
+			m.restartCount(name, batch.EndOffset())
 		}
 	}
 }

@@ -67,7 +67,7 @@ func (m *Machine) applyTrim() {
 	record := m.GetTrimRecord()
 	hasLevel5 := m.featureLevel >= wire.FeatureLevel5
 	if hasLevel5 {
-		m.markPassedCursors(m.ListPassedCursors(record))
+		m.markPassedCursors(m.ListPassedCursors(record), record.NamedCursors)
 	}
 	for name, ends := range m.topicEnds {
 		if hasLevel5 {

@@ -1,7 +1,9 @@
 package logstate
 
 import (
+	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -50,12 +52,14 @@ func (m *Machine) listLosingReaders(record TrimRecord) (passed []service.PassedC
 	for _, subscription := range record.Subscriptions {
 		subscriptions[subscription] = true
 	}
+	lastSaveIndexes := map[string]event.Index{}
 	for name, value := range m.iterateCursors {
 		// Such a cursor remains only for its owner.
 		if value.HasNoKafkaOffset {
 			continue
 		}
 		group, topic, partition := ParseCursorName(name)
+		lastSaveIndexes[group] = max(lastSaveIndexes[group], m.entries[CursorPrefix+name].Version)
 		change := wholeLog
 		if changes := getChanges(topic); int(partition) < len(changes) && topic != event.WholeLogTopic {
 			change, subscriptions[Subscription{group, topic}] = changes[partition], true
@@ -72,8 +76,11 @@ func (m *Machine) listLosingReaders(record TrimRecord) (passed []service.PassedC
 			}
 			name := FormatCursorName(subscription.Group, subscription.Topic, int32(partition))
 			entry, exists := m.entries[CursorPrefix+name]
-			if value := decodeCursorValue(entry); !exists || value.HasNoKafkaOffset && !value.IsPassed {
-				passed = append(passed, service.PassedCursor{Name: name, NextOffset: max(change.previous, registered.FirstOffset)})
+			value := decodeCursorValue(entry)
+			// A consumer commits only what it has read, so a group that has recovered cannot end the pass of an idle partition by itself.
+			hasPassEnded := lastSaveIndexes[subscription.Group] > entry.Version && change.isLossAt(value.PassEndOffset)
+			if !exists || value.HasNoKafkaOffset && (!value.IsPassed || hasPassEnded) {
+				passed = append(passed, service.PassedCursor{Name: name, NextOffset: max(change.previous, registered.FirstOffset, value.PassEndOffset)})
 			}
 		}
 	}
@@ -94,9 +101,9 @@ func (m *Machine) getLevel4Range(name string) (startOffset, endOffset event.Offs
 	return startOffset, max(ends.GetPartition(index).EndOffset, ends.CountedFrom)
 }
 
-// markPassedCursors keeps the versions of the cursors, whose offsets do not change. It creates those that a group with other cursors lacks,
-// without a Kafka offset. If a quota refuses that, the next trim must name the group again.
-func (m *Machine) markPassedCursors(passed []service.PassedCursor) {
+// markPassedCursors keeps the versions of the cursors with a Kafka offset. It creates those that a group with other cursors lacks,
+// without a Kafka offset. If a quota refuses that, the next trim must name the group again. names are those of the trim.
+func (m *Machine) markPassedCursors(passed []service.PassedCursor, names []string) {
 	if len(passed) == 0 {
 		return
 	}
@@ -113,8 +120,15 @@ func (m *Machine) markPassedCursors(passed []service.PassedCursor) {
 			if !hasCursors || service.ValidateCursorName(cursor.Name) != nil {
 				continue
 			}
-			entry = service.StateEntry{Key: CursorPrefix + cursor.Name, Version: m.logPosition.Index}
+			entry = service.StateEntry{Key: CursorPrefix + cursor.Name}
 			value = CursorValue{NextOffset: cursor.NextOffset, Owner: owner, HasNoKafkaOffset: true}
+		}
+		if value.HasNoKafkaOffset {
+			entry.Version, value.PassEndOffset = m.logPosition.Index, m.logPosition.EndOffset
+			// A second pass by the cursor's own name states that the group does not read the partition.
+			if value.IsPassed && slices.Contains(names, cursor.Name) {
+				value.PassEndOffset = math.MaxInt64
+			}
 		}
 		_, attachment := Detach(entry.Value)
 		value.IsPassed, value.IsRewound = true, false
@@ -135,7 +149,7 @@ func (m *Machine) markCursorsOfLevel4Trim() {
 			passed = append(passed, service.PassedCursor{Name: name})
 		}
 	}
-	m.markPassedCursors(passed)
+	m.markPassedCursors(passed, nil)
 }
 
 // ListGroupsWithOffsets returns the names of the Kafka groups that have a cursor with an offset.
@@ -147,4 +161,25 @@ func (m *Machine) ListGroupsWithOffsets() map[string]bool {
 		}
 	}
 	return groups
+}
+
+// endRunningPass follows the creation of key. If that is a Kafka group's entry or cursor, the group has restarted or committed,
+// so the latest trim's RunningNames lose the group and its cursors.
+func (m *Machine) endRunningPass(key string) {
+	group, isGroup := strings.CutPrefix(key, KafkaGroupPrefix)
+	if name, isCursor := strings.CutPrefix(key, CursorPrefix); isCursor {
+		group, _, _ = ParseCursorName(name)
+	} else if !isGroup {
+		return
+	}
+	entry := m.entries[TrimKey]
+	if !bytes.Contains(entry.Value, []byte(group)) {
+		return
+	}
+	record := m.GetTrimRecord()
+	if names := ListGroupNames(record.RunningNames, group); len(names) > 0 {
+		record.RunningNames = slices.DeleteFunc(record.RunningNames, func(name string) bool { return slices.Contains(names, name) })
+		entry.Value = record.Encode()
+		m.storeEntry(entry, false) // The value shrinks, so no quota refuses it.
+	}
 }

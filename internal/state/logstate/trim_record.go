@@ -27,6 +27,8 @@ type TrimRecord struct {
 	PlanIndex event.Index
 	// Subscriptions are readers that need no cursor in their topics.
 	Subscriptions []Subscription
+	// RunningNames are the NamedCursors of running groups without an offset. Those may have no cursor to mark as passed, so the next trim repeats the names.
+	RunningNames []string
 	// Starts has, by topic and partition, the offset after the last event that the trim removes, or 0 if it removes none.
 	// It omits the topics that lose no event, and says nothing about those from FirstOmittedTopic on, or registered after PlanIndex.
 	Starts            map[string][]event.Offset
@@ -62,7 +64,7 @@ func appendNames(encoder wire.Encoder, names []string) []byte {
 // Encode is EncodeTrim without a PlanIndex, and otherwise returns:
 //
 //	version u8 = 2 | last removed batch, log position | plan index uvarint | subscription count uvarint | (group bytes | topic bytes)... |
-//	first omitted topic bytes | topic count uvarint | topic... | (name bytes)...
+//	running name count uvarint | (name bytes)... | first omitted topic bytes | topic count uvarint | topic... | (name bytes)...
 //
 //	topic: name bytes | partition count uvarint | (0, or 1 + the start of the log - that of the partition, uvarint)...
 func (r TrimRecord) Encode() []byte {
@@ -77,6 +79,8 @@ func (r TrimRecord) Encode() []byte {
 		encoder.PutString(subscription.Group)
 		encoder.PutString(subscription.Topic)
 	}
+	encoder.PutUvarint(uint64(len(r.RunningNames)))
+	encoder.Buffer = appendNames(encoder, r.RunningNames)
 	encoder.PutString(r.FirstOmittedTopic)
 	encoder.PutUvarint(uint64(len(r.Starts)))
 	for _, topic := range slices.Sorted(maps.Keys(r.Starts)) {
@@ -137,6 +141,9 @@ func (r *TrimRecord) decodeStatements(decoder *wire.Decoder) {
 	}
 	for range decoder.ReadCount() {
 		r.Subscriptions = append(r.Subscriptions, Subscription{Group: decoder.ReadString(), Topic: decoder.ReadString()})
+	}
+	for range decoder.ReadCount() {
+		r.RunningNames = append(r.RunningNames, decoder.ReadString())
 	}
 	r.FirstOmittedTopic, r.Starts = decoder.ReadString(), map[string][]event.Offset{}
 	for range decoder.ReadCount() {

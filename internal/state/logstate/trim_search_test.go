@@ -26,12 +26,15 @@ type trimModel struct {
 	// cursors has the readers' offsets, and isPassed those from which a trim has removed events.
 	cursors  map[string]event.Offset
 	isPassed map[string]bool
+	// passEnds has the end of the log at which a trim passed a partition without an offset, and resumedFrom those whose group has saved a cursor since.
+	passEnds, resumedFrom map[string]event.Offset
 	// isExact holds while each search has been complete.
 	isExact bool
 }
 
 func newTrimModel(t testing.TB) *trimModel {
-	return &trimModel{testMachine: newTestMachine(t), cursors: map[string]event.Offset{}, isPassed: map[string]bool{}, isExact: true}
+	return &trimModel{testMachine: newTestMachine(t), cursors: map[string]event.Offset{}, isPassed: map[string]bool{}, isExact: true,
+		passEnds: map[string]event.Offset{}, resumedFrom: map[string]event.Offset{}}
 }
 
 func (m *trimModel) appendEvents(topic string, partition int32, count int) {
@@ -49,6 +52,12 @@ func (m *trimModel) appendEvents(topic string, partition int32, count int) {
 func (m *trimModel) setCursor(name string, nextOffset event.Offset) {
 	m.commitRecords(nil, m.newRecord(CursorPrefix+name, CursorValue{NextOffset: nextOffset}.Encode()))
 	m.cursors[name], m.isPassed[name] = nextOffset, false
+	delete(m.passEnds, name)
+	delete(m.resumedFrom, name)
+	group, _, _ := ParseCursorName(name)
+	for _, passedName := range ListGroupNames(slices.Collect(maps.Keys(m.passEnds)), group) {
+		m.isPassed[passedName], m.resumedFrom[passedName] = false, m.passEnds[passedName]
+	}
 }
 
 // planTrim cannot read the events before firstReadable.
@@ -81,6 +90,7 @@ func (m *trimModel) listLosingReaders(startOffset event.Offset) (names []string)
 			}
 		}
 	}
+	maps.Copy(readers, m.resumedFrom)
 	maps.Copy(readers, m.cursors)
 	for name, nextOffset := range readers {
 		if _, topic, partition := ParseCursorName(name); !m.isPassed[name] && m.findEnd(topic, partition, max(nextOffset, m.trim.Last.EndOffset), startOffset) > 0 {
@@ -141,6 +151,9 @@ func TestTrimsOfLevel5KnowWhatEachReaderLoses(t *testing.T) {
 				m.commitRecords(nil, m.newRecord(TrimKey, record.Encode()))
 				for _, name := range actual {
 					m.isPassed[name] = true
+					if _, hasOffset := m.cursors[name]; !hasOffset {
+						m.passEnds[name] = m.logPosition.EndOffset
+					}
 				}
 				for _, topic := range topics {
 					for partition := range int32(4) {
@@ -215,7 +228,7 @@ func TestTrimProtectsSubscriptionsAndIgnoresRemovedKafkaOffsets(t *testing.T) {
 		t.Errorf("the trim lists %q, expected only the running group", actual)
 	}
 	m.commitRecords(nil, m.newRecord(TrimKey, record.Encode()))
-	m.expectValue(CursorPrefix+"running@scans:3", CursorValue{Owner: "app", HasNoKafkaOffset: true, IsPassed: true}.Encode())
+	m.expectValue(CursorPrefix+"running@scans:3", CursorValue{Owner: "app", HasNoKafkaOffset: true, IsPassed: true, PassEndOffset: 2}.Encode())
 }
 
 func TestTrimRecordOmitsTheTopicsThatDoNotFit(t *testing.T) {
@@ -242,4 +255,57 @@ func TestTrimThatPassesACursorEndsItsRewind(t *testing.T) {
 	m.commitRecords(nil, m.newRecord(TrimKey, m.planTrim(TrimRecord{Last: m.batches[0].LogPosition(), NamedCursors: []string{"group"}}, 0).Encode()))
 	m.expectValue(CursorPrefix+"group@scans:0", CursorValue{IsPassed: true}.Encode())
 	m.expectValue(CursorPrefix+"group@scans:1", CursorValue{IsRewound: true}.Encode())
+}
+
+func TestPassOfAPartitionWithoutAnOffsetEndsAfterACommit(t *testing.T) {
+	m := newTrimModel(t)
+	m.commitDraft(event.UnencodedBatch{FeatureLevel: wire.FeatureLevel5})
+	m.setCursor("group@scans:0", 0)
+	for i, step := range []struct {
+		names         []string
+		commits       bool
+		expectedError error
+	}{
+		{names: []string{"group@scans:1"}},
+		{},
+		{commits: true, expectedError: problem.VersionConflict},
+		{names: []string{"group"}},
+		{commits: true, expectedError: problem.VersionConflict},
+		{names: []string{"group@scans:1"}},
+		{commits: true},
+	} {
+		t.Logf("step %d", i)
+		if m.appendEvents("scans", 1, 1); step.commits {
+			m.setCursor("group@scans:0", 0)
+		}
+		record := m.planTrim(TrimRecord{Last: m.batches[i].LogPosition(), NamedCursors: step.names}, 0)
+		m.commitRecords(step.expectedError, m.newRecord(TrimKey, record.Encode()))
+	}
+}
+
+func TestRunningNamesEndWithARestartOrACommit(t *testing.T) {
+	m := newTrimModel(t)
+	m.commitDraft(event.UnencodedBatch{FeatureLevel: wire.FeatureLevel5})
+	m.appendEvents("scans", 0, 1)
+	names := []string{"committed", "restarted@scans:0", "restarted-2"}
+	m.commitRecords(nil, m.newRecord(TrimKey, m.planTrim(TrimRecord{Last: m.batches[0].LogPosition(), NamedCursors: names, RunningNames: names}, 0).Encode()))
+	trim := m.GetTrim()
+	m.setCursor("committed@scans:1", 1)
+	m.commitRecords(nil, m.newRecord(KafkaGroupPrefix+"restarted", []byte{1}))
+	if actual := m.GetTrimRecord().RunningNames; !slices.Equal(actual, names[2:]) || FindTrim(m.entries[TrimKey]) != trim {
+		t.Errorf("the trim is %+v with the running names %q, expected %+v and %q", FindTrim(m.entries[TrimKey]), actual, trim, names[2:])
+	}
+}
+
+func TestBatchWithoutASummaryKeepsThePartitionStarts(t *testing.T) {
+	m := newTrimModel(t)
+	m.commitDraft(event.UnencodedBatch{FeatureLevel: wire.FeatureLevel5})
+	m.appendEvents("scans", 0, 2)
+	m.appendEvents("other", 0, 5)
+	m.commitRecords(nil, m.newRecord(TrimKey, m.planTrim(TrimRecord{Last: m.batches[1].LogPosition()}, 0).Encode()))
+	request, _ := event.NewAppend("id", "", event.Event{Topic: "scans"})
+	m.commitDraft(event.UnencodedBatch{Appends: []event.Append{request}})
+	if ends := m.GetTopicEnds("scans"); ends.CountedFrom != 8 || ends.GetStartOffset(0) != 2 || ends.GetStartOffset(1) != 0 {
+		t.Errorf("the topic has %+v, expected a count from offset 8 and the starts 2 and 0", ends)
+	}
 }
