@@ -13,6 +13,7 @@ From level 5, one rule decides: **a reader loses events if and only if its parti
 - The state keeps each partition's four longest gaps of 16,384 events or more. A trim inside one needs no search either. Otherwise one sparse partition would make every trim of a retention read all that it removes.
 - A trim sets a flag in the cursors that it passes. The flag shares the value's version byte, so no quota can refuse it, and any save clears it.
   Its absence therefore proves nothing. OffsetFetch raises only a cursor with another flag, which a write of 0 outside the Kafka API sets (bugs 3224 and 3225).
+- A pass ends when its reader recovers. For a partition without an offset that is the group's next commit, and for a running group without any also its restart (bugs 3580 and 3581).
 - A group's missing cursors are derived from its other cursors and its subscriptions. Only the proposer reads subscriptions, because they are compressed, and a group that joins during the trim might as well have joined after it.
 
 ## Options

@@ -36,11 +36,11 @@ func (t *tieredLog) planTrim(ctx context.Context, request service.TrimRequest, p
 	if err := t.inspectState(ctx, commit, func(machine *logstate.Machine) { previousOffset = machine.GetTrim().Last.EndOffset }); err != nil {
 		return record, result, err
 	}
-	subscriptions, passedGroups, err := t.listSubscriptions(ctx, commit, protectsAllGroups)
+	subscriptions, runningNames, err := t.listSubscriptions(ctx, commit, request.PassCursors, protectsAllGroups)
 	if err != nil {
 		return record, result, err
 	}
-	request.PassCursors = slices.Compact(slices.Sorted(slices.Values(append(passedGroups, request.PassCursors...))))
+	request.PassCursors = slices.Compact(slices.Sorted(slices.Values(slices.Concat(runningNames, request.PassCursors))))
 	isNamed := func(cursor service.PassedCursor) bool {
 		return logstate.IsCursorNamed(cursor.Name, request.PassCursors)
 	}
@@ -54,7 +54,7 @@ func (t *tieredLog) planTrim(ctx context.Context, request service.TrimRequest, p
 			break
 		}
 		var passed []service.PassedCursor
-		if record, passed, err = t.completeTrimRecord(ctx, commit, logstate.TrimRecord{Last: last, NamedCursors: request.PassCursors}, subscriptions); err != nil {
+		if record, passed, err = t.completeTrimRecord(ctx, commit, logstate.TrimRecord{Last: last, NamedCursors: request.PassCursors, RunningNames: runningNames}, subscriptions); err != nil {
 			return record, result, err
 		}
 		blocking := slices.DeleteFunc(slices.Clone(passed), isNamed)
@@ -71,11 +71,11 @@ func (t *tieredLog) planTrim(ctx context.Context, request service.TrimRequest, p
 }
 
 // completeTrimRecord adds the partitions' starts to draft, and lists the cursors that it passes.
-// The record has only the subscriptions of named groups, because a group that joins meanwhile might as well have joined after the trim.
+// The record has only the subscriptions of groups that it names, or whose cursors it names, because a group that joins meanwhile might as well have joined after the trim.
 func (t *tieredLog) completeTrimRecord(ctx context.Context, commit event.LogPosition, draft logstate.TrimRecord, subscriptions []logstate.Subscription,
 ) (record logstate.TrimRecord, passed []service.PassedCursor, err error) {
 	draft.Subscriptions = slices.DeleteFunc(slices.Clone(subscriptions), func(subscription logstate.Subscription) bool {
-		return !slices.Contains(draft.NamedCursors, subscription.Group)
+		return len(logstate.ListGroupNames(draft.NamedCursors, subscription.Group)) == 0
 	})
 	var search *logstate.StartSearch
 	if err := t.inspectState(ctx, commit, func(machine *logstate.Machine) { search = machine.NewStartSearch(draft) }); err != nil {
@@ -93,9 +93,9 @@ func (t *tieredLog) completeTrimRecord(ctx context.Context, commit event.LogPosi
 }
 
 // listSubscriptions returns the topics of the running Kafka groups. Unless includesAllGroups, it omits those with a random ID and no offset.
-// passedGroups have no offset, and the previous trim has named them. They have no cursor to mark as passed, so each trim repeats their names.
-func (t *tieredLog) listSubscriptions(ctx context.Context, commit event.LogPosition, includesAllGroups bool,
-) (subscriptions []logstate.Subscription, passedGroups []string, _ error) {
+// runningNames are the next logstate.TrimRecord.RunningNames: those of the previous trim and of requestedNames that belong to a running group without an offset.
+func (t *tieredLog) listSubscriptions(ctx context.Context, commit event.LogPosition, requestedNames []string, includesAllGroups bool,
+) (subscriptions []logstate.Subscription, runningNames []string, _ error) {
 	var entries []service.StateEntry
 	var hasOffsets map[string]bool
 	var previous logstate.TrimRecord
@@ -104,14 +104,14 @@ func (t *tieredLog) listSubscriptions(ctx context.Context, commit event.LogPosit
 	}); err != nil {
 		return nil, nil, err
 	}
+	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous.RunningNames, requestedNames))))
 	for _, entry := range entries {
 		group := strings.TrimPrefix(entry.Key, logstate.KafkaGroupPrefix)
-		switch {
-		case hasOffsets[group]:
-		case slices.Contains(previous.NamedCursors, group):
-			passedGroups = append(passedGroups, group)
-		case !includesAllGroups && isRandomGroupID(group):
-			continue
+		if !hasOffsets[group] {
+			runningNames = append(runningNames, logstate.ListGroupNames(names, group)...)
+			if !includesAllGroups && isRandomGroupID(group) {
+				continue
+			}
 		}
 		topics, err := kafkagroup.ListSubscribedTopics(entry)
 		if err != nil {
@@ -121,7 +121,7 @@ func (t *tieredLog) listSubscriptions(ctx context.Context, commit event.LogPosit
 			subscriptions = append(subscriptions, logstate.Subscription{Group: group, Topic: topic})
 		}
 	}
-	return subscriptions, passedGroups, nil
+	return subscriptions, runningNames, nil
 }
 
 var (

@@ -17,10 +17,13 @@ func IsCursorNamed(name string, names []string) bool {
 }
 
 // ListGroupNames returns the elements of names that are group, or one of its cursors.
-func ListGroupNames(names []string, group string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return !strings.HasPrefix(name, group) || !IsCursorNamed(name, []string{group})
-	})
+func ListGroupNames(names []string, group string) (groupNames []string) {
+	for _, name := range names {
+		if strings.HasPrefix(name, group) && IsCursorNamed(name, []string{group}) {
+			groupNames = append(groupNames, name)
+		}
+	}
+	return groupNames
 }
 
 var partitionCursorName = regexp.MustCompile(`^(.+)@([^@:]+):(0|[1-9][0-9]{0,8})$`)
