@@ -41,6 +41,8 @@ func checkPlantedTrimBugs(t *testing.T) {
 	for _, bug := range plantedReaderBugs {
 		requireFailure(bug, "../state/logstate", "TestTrimsOfLevel5KnowWhatEachReaderLoses")
 	}
+	lasting := plantedBug{"pass-of-idle-partition-never-ends", "state/logstate/trim_cursors.go", "|| hasPassEnded)", "|| hasPassEnded && false)"}
+	requireFailure(lasting, "../state/logstate", "TestPassOfAPartitionWithoutAnOffsetEndsAfterACommit")
 	uploading := plantedBug{"upload-does-not-end-a-release", "archive/survey.go", "object.Number > last.Number || object.End.Index > last.End.Index", "false"}
 	requireFailure(uploading, "../"+path.Dir(uploading.file), "TestOnlyRetiredClustersKeepNoObjectAlive")
 	resumed := plantedBug{"resumed-cluster-is-retired", "archive/survey.go", " && !slices.Contains(manifest.OverriddenSuccessors, path.Base(key))", ""}
