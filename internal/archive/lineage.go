@@ -42,7 +42,7 @@ type Lineage struct {
 	// SearchedIndex is the parent's last committed batch that a restore has searched for token revocations, or has reported as lost.
 	// It is 0 for a fork.
 	SearchedIndex event.Index
-	// EarlierSuccessorIDs had replaced the parent, directly or not. With PurposeSupersede, this cluster supersedes them too.
+	// EarlierSuccessorIDs had replaced the parent, directly or not, or the parent has failed to replace them. With PurposeSupersede, this cluster supersedes them too.
 	EarlierSuccessorIDs []event.ClusterID
 }
 
@@ -197,6 +197,9 @@ func (a *Archiver) CheckNewCluster(ctx context.Context, restoredTail []event.Bat
 func (a *Archiver) CheckSuccessor(ctx context.Context, lineage Lineage) error {
 	switch lineage.Purpose {
 	case PurposeSupersede:
+		if err := a.reader.checkParentSuccession(ctx, lineage); err != nil {
+			return err
+		}
 		return a.reader.checkSupersededClusters(ctx, lineage.ListSupersededIDs())
 	case PurposeRehearsal:
 		return nil

@@ -37,6 +37,8 @@ type Manifest struct {
 	ParentID   string       `json:"parent_id,omitempty"`
 	ForkOffset event.Offset `json:"fork_offset,omitempty"`
 	Purpose    Purpose      `json:"purpose,omitempty"`
+	// AwaitsSuccession is the result of Lineage.AwaitsSuccession. It is outdated if the parent's directory has this cluster's record.
+	AwaitsSuccession bool `json:"awaits_succession,omitempty"`
 	// OverriddenSuccessors are the clusters that `quorlog cluster resume` has named.
 	OverriddenSuccessors []string           `json:"overridden_successors,omitempty"`
 	Voters               []service.Endpoint `json:"voters"`

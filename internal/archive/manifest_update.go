@@ -84,6 +84,7 @@ func (a *Archiver) describeCluster() Manifest {
 	manifest.Checkpoint = a.getCheckpointRecord().CheckpointReference
 	if lineage, exists := a.getLineage(a.voter.GetClusterID()); exists {
 		manifest.ParentID, manifest.ForkOffset, manifest.Purpose = lineage.ParentID.String(), lineage.ForkOffset, lineage.Purpose
+		manifest.AwaitsSuccession = lineage.AwaitsSuccession(a.voter.GetLeadership().Commit.EndOffset)
 	}
 	expired := a.getLedger().Expired.Last
 	manifest.Expired = ManifestPosition{EndIndex: expired.Index, EndOffset: expired.EndOffset}

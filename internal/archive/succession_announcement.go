@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -58,6 +59,24 @@ func (a *Archiver) checkBeforeRecord(ctx context.Context, clusterID event.Cluste
 		return fmt.Errorf("cluster %s was resumed after this cluster had superseded it; use that cluster, or restore it again", lineage.ParentID)
 	}
 	return a.CheckParent(ctx, lineage, acceptsLoss)
+}
+
+// checkParentSuccession fails if lineage.ParentID has not reached step 2, and lineage does not supersede the cluster that it was to replace.
+func (r *Reader) checkParentSuccession(ctx context.Context, lineage Lineage) error {
+	manifest, err := r.ReadManifest(ctx, lineage.ParentID)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	ancestorID, _ := event.ParseClusterID(manifest.ParentID) // A cluster that awaits its succession has a parent.
+	if !manifest.AwaitsSuccession || slices.Contains(lineage.ListSupersededIDs(), ancestorID) {
+		return nil
+	}
+	activeIDs, overriddenIDs, err := r.listSuccessorRecords(ctx, ancestorID)
+	if err != nil || slices.Contains(append(activeIDs, overriddenIDs...), lineage.ParentID) {
+		return err
+	}
+	return fmt.Errorf("cluster %s never superseded cluster %s, which may have later events and would keep acknowledging appends; "+
+		"run `quorlog restore --supersede --cluster-id %[2]s`", lineage.ParentID, ancestorID)
 }
 
 // announceSuccession is step 2.

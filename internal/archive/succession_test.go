@@ -117,6 +117,21 @@ func TestSuccessionChecksTheParentAgain(t *testing.T) {
 	})
 }
 
+func TestSuccessorOfAnUnfinishedSuccessorSupersedesItsParent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, unfinishedLineage := &memoryStore{}, Lineage{ParentID: testClusterID, Purpose: PurposeSupersede}
+		unfinished, stopUnfinished := startLeader(t, store, newRestoredVoter(unfinishedLineage), successorID)
+		time.Sleep(maxManifestInterval)
+		stopUnfinished()
+		checker, lineage := newTestArchiver(store, &memoryVoter{}, "a", "a"), Lineage{ParentID: successorID, Purpose: PurposeSupersede}
+		requireErrorText(t, checker.CheckParent(t.Context(), lineage, true), "never superseded cluster "+testClusterID.String())
+		complete := Lineage{ParentID: successorID, Purpose: PurposeSupersede, EarlierSuccessorIDs: []event.ClusterID{testClusterID}}
+		segmenttest.RequireNoError(t, checker.CheckParent(t.Context(), complete, true))
+		segmenttest.RequireNoError(t, unfinished.announceSuccession(t.Context(), successorID, unfinishedLineage))
+		segmenttest.RequireNoError(t, checker.CheckParent(t.Context(), lineage, true))
+	})
+}
+
 func TestStartWaitsForASlowListing(t *testing.T) {
 	for _, test := range []struct {
 		listDelay, expectedDelay time.Duration

@@ -33,6 +33,8 @@ type conditionMapper struct {
 	importDestination
 	// omitsCursorMoves is true if the destination may have the worker's cursor from before the moves.
 	omitsCursorMoves bool
+	// isRestored is true if producers may have sent the input's events to the destination again.
+	isRestored bool
 
 	// mutex guards keys, and not its values.
 	mutex        sync.Mutex
@@ -80,13 +82,14 @@ func (m *conditionMapper) startLookups(record *event.Record) storedAppendLookup 
 	if record.Version > 0 {
 		awaitVersion = m.startLookup(&record.Event).awaitVersion
 	}
-	requestID, isOmissible := record.RequestID, record.MovesCursor && m.omitsCursorMoves
-	if record.Version == 0 && !isOmissible || record.AppendPosition.Index > 0 || strings.HasPrefix(requestID, event.KafkaIDPrefix) {
+	requestID := record.RequestID
+	needsLookup := record.MovesCursor && m.omitsCursorMoves || record.AppendPosition.Count <= 1 && m.mayBeResent(&record.Event)
+	if record.Version == 0 && !needsLookup || record.AppendPosition.Index > 0 || strings.HasPrefix(requestID, event.KafkaIDPrefix) {
 		return nil
 	}
 	awaitStored := sync.OnceValues(func() ([]client.Record, error) { return m.readAppend(requestID) })
 	go func() {
-		if version, err := awaitVersion(); version > 0 || err != nil || isOmissible {
+		if version, err := awaitVersion(); version > 0 || err != nil || needsLookup {
 			_, _ = awaitStored() // mapAppend gets the same result.
 		}
 	}()
@@ -96,6 +99,11 @@ func (m *conditionMapper) startLookups(record *event.Record) storedAppendLookup 
 // mapAppend gives events their versions in the destination, or reports that the append is omitted. Calls follow the order of the input.
 // awaitStored may be nil.
 func (m *conditionMapper) mapAppend(lineNumber int, requestID string, events []event.Event, movesCursor bool, awaitStored storedAppendLookup) (isOmitted bool, err error) {
+	if awaitStored != nil && len(events) == 1 && m.mayBeResent(&events[0]) {
+		if stored, err := awaitStored(); err == nil { // Otherwise the cluster compares the event as it is.
+			events[0] = matchResentEvent(stored, events[0])
+		}
+	}
 	var reason string
 	if movesCursor && m.omitsCursorMoves {
 		reason = "it moved a cursor, which an import does not, so its worker processes that input again in this cluster"
@@ -158,6 +166,24 @@ func (m *conditionMapper) mapAppend(lineNumber int, requestID string, events []e
 		m.printWarning(fmt.Sprintf("line %d: omitted the append %q: %s", lineNumber, requestID, reason))
 	}
 	return reason != "", nil
+}
+
+// mayBeResent reports whether the destination may have exported from a Kafka producer's resend, which has its own time and partition.
+func (m *conditionMapper) mayBeResent(exported *event.Event) bool {
+	return m.isRestored && (!exported.ProducerTime.IsZero() || !exported.ProducerPartition.IsZero())
+}
+
+// matchResentEvent returns exported with the producer time and partition of stored if nothing else differs, so that it is a duplicate.
+func matchResentEvent(stored []client.Record, exported event.Event) event.Event {
+	if len(stored) != 1 || stored[0].RequestID == "" {
+		return exported
+	}
+	resent := exported
+	resent.ProducerTime, resent.ProducerPartition = stored[0].ProducerTime, stored[0].ProducerPartition
+	if hasOtherContent(stored, []event.Event{resent}) {
+		return exported
+	}
+	return resent
 }
 
 // hasOtherContent ignores versions. It is false if stored is empty, or could not be read.

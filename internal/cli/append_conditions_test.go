@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -65,6 +66,20 @@ func TestImportMapsVersions(t *testing.T) {
 			t.Errorf("%s: sent %q with error %v, expected %q", name, actual, err, test.expected)
 		} else if omittedCount := len(strings.Fields(test.lines)) - len(sent); err == nil && mapper.omittedCount != omittedCount {
 			t.Errorf("%s: reported %d omitted appends, expected %d", name, mapper.omittedCount, omittedCount)
+		}
+	}
+}
+
+func TestResentEventDiffersOnlyInProducerTimeAndPartition(t *testing.T) {
+	exported := event.Event{Topic: "t", Data: []byte("paid"), ProducerTime: event.NewProducerTime(1), ProducerPartition: event.NewProducerPartition(1)}
+	for data, isDuplicate := range map[string]bool{"paid": true, "refunded": false} {
+		stored := client.Event{Topic: "t", Data: []byte(data), ProducerTime: event.NewProducerTime(2), ProducerPartition: event.NewProducerPartition(2)}
+		expected := exported
+		if isDuplicate {
+			expected = event.Event(stored)
+		}
+		if actual := matchResentEvent([]client.Record{{RequestID: "a", Event: stored}}, exported); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("with the stored data %q, the import sends %+v, expected %+v", data, actual, expected)
 		}
 	}
 }

@@ -39,11 +39,9 @@ func (o *appendOptions) prepareImport(command *cobra.Command, cluster *client.Cl
 		checkVersion: o.checkVersion,
 		printWarning: func(text string) { printWarnings(command.ErrOrStderr(), text) },
 	}}
-	if o.allowsRepeats {
-		return nil
-	}
 	guard, err := fetchHistoryGuard(ctx, cluster)
-	if _, o.conditions.omitsCursorMoves = guard.FindClusterID().GetRestoreOffset(); o.conditions.omitsCursorMoves {
+	if _, o.conditions.isRestored = guard.FindClusterID().GetRestoreOffset(); o.conditions.isRestored && !o.allowsRepeats {
+		o.conditions.omitsCursorMoves = true
 		o.minOffset, err = fetchStartOffset(ctx, cluster)
 	}
 	return err
@@ -87,6 +85,6 @@ func readAppend(ctx context.Context, cluster *client.Client, requestID string) (
 }
 
 func newTrimmedOffsetError(offset, startOffset event.Offset) error {
-	return fmt.Errorf("the event has offset %d, and the log starts at %d: %w.\nAfter a failover, export with --from and the end offset that `quorlog restore` printed. "+
+	return fmt.Errorf("the event has offset %d, and the log starts at %d: %w.\nAfter a failover, export with --from and the end of the proven commits that `quorlog restore` printed. "+
 		"If that is below %[2]d too, or the export is from an unrelated cluster, pass --allow-repeats, which stores trimmed events again", offset, startOffset, errDuplicatesUnknown)
 }

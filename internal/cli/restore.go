@@ -167,7 +167,8 @@ func (o *restoreOptions) describeResult(result restore.Result) []string {
 		fmt.Sprintf("The %s ends at offset %d, at %s. New events take the offsets from %[2]d on, even if the old cluster had used them.", subject, result.EndOffset, result.EndTime.Format(time.RFC3339)),
 	}
 	if result.ProvenEndOffset < result.EndOffset {
-		lines = append(lines, fmt.Sprintf("Kept %s that may have been acknowledged, although no copy proves a commit.", describeOffsets(result.ProvenEndOffset, result.EndOffset)))
+		lines = append(lines, fmt.Sprintf("Kept %s that may have been acknowledged, although no copy proves a commit.", describeOffsets(result.ProvenEndOffset, result.EndOffset)),
+			fmt.Sprintf("The old cluster may have other events from offset %d on, so a copy of its lost events must start there.", result.ProvenEndOffset))
 	}
 	for _, branch := range result.DiscardedBranches {
 		lines = append(lines, fmt.Sprintf("Discarded %s of %s.", describeOffsets(branch.StartOffset, branch.EndOffset), branch.Source))

@@ -46,9 +46,11 @@ func runTokenSession(ctx context.Context, connection *connectionFlags, run func(
 	}
 	session.VoterAddresses = members.listVoterAddresses()
 	// `quorlog init` signs the admin token before the cluster exists, so it enters the list here.
-	// A full list must not prevent a revocation.
-	if err := session.PutRecord(ctx, tokenstore.Record{Claims: session.ownClaims}); err != nil && !errors.Is(err, problem.TooLarge) && !errors.Is(err, problem.Superseded) {
-		return err
+	// A full list must not prevent a revocation, and a superseded cluster still lists its tokens.
+	if !members.isSuperseded {
+		if err := session.PutRecord(ctx, tokenstore.Record{Claims: session.ownClaims}); err != nil && !errors.Is(err, problem.TooLarge) {
+			return err
+		}
 	}
 	// The first server may be cut off, and the voter that has just answered is not.
 	if listed, err := cluster.ListMembers(ctx, session.VoterAddresses[0]); err == nil {

@@ -18,6 +18,8 @@ type clusterMembers struct {
 	clusterID string
 	// hasQuorum is the member's own claim.
 	hasQuorum bool
+	// isSuperseded means that the cluster refuses every write.
+	isSuperseded bool
 	// isUnforkedCopy means that voters has copies that await `quorlog cluster fork`. The addresses that they have stored lead to their original.
 	isUnforkedCopy bool
 }
@@ -28,7 +30,7 @@ func fetchMembers(ctx context.Context, cluster *client.Client) (members clusterM
 		return members, err
 	}
 	status, _ := cluster.GetStatus(ctx, "") // An error leaves the voters to gossip.
-	members.voters, members.clusterID, members.hasQuorum = status.Voters, status.ClusterID, status.HasQuorum
+	members.voters, members.clusterID, members.hasQuorum, members.isSuperseded = status.Voters, status.ClusterID, status.HasQuorum, status.IsSuperseded
 	if members.isUnforkedCopy = isUnforkedCopy(ctx, cluster, status); members.isUnforkedCopy {
 		members.listed, members.voters = nil, status.Fork.Voters
 	}

@@ -48,11 +48,12 @@ func (h *handler) checkCursorHistory(ctx context.Context, response http.Response
 // checkAppendHistory guards a cursor move like the save of a cursor, and an expected version likewise. It also refuses any append for another cluster.
 func (h *handler) checkAppendHistory(ctx context.Context, response http.ResponseWriter, query url.Values, request *event.Append) error {
 	conditions, err := request.Conditions.Decode()
-	isPinned, needsVersionCheck := query.Has(clusterIDParameter), h.needsVersionCheck(request)
-	if err != nil || conditions.Cursor.Name == "" && !isPinned && !needsVersionCheck {
+	needsVersionCheck := h.needsVersionCheck(request)
+	if err != nil || conditions.Cursor.Name == "" && !query.Has(clusterIDParameter) && !needsVersionCheck {
 		return err
 	}
-	if err := h.checkCursorHistory(ctx, response, query, conditions.Cursor.To); err != nil || isPinned || !needsVersionCheck {
+	pinned, _ := event.ParseClusterID(query.Get(clusterIDParameter)) // checkCursorHistory reports a malformed ID. The zero ID names no cluster.
+	if err := h.checkCursorHistory(ctx, response, query, conditions.Cursor.To); err != nil || !pinned.IsZero() || !needsVersionCheck {
 		return err
 	}
 	refusal := h.backend.HistoryGuard.CheckVersion(request.FindExpectedVersion(), clusterIDParameter)

@@ -87,9 +87,25 @@ func (s *selection) summarizeArchive(ctx context.Context, reader *archive.Reader
 	return ClusterSummary{EndOffset: end.EndOffset, EndTime: getEndTime(end)}, cmp.Or(err, histories.Damage)
 }
 
-// listSuccessors returns the clusters that the archive shows to have replaced the selected one, or one of those in turn.
+// findUnreplacedParent returns the parent of a cluster whose `cluster create` or `cluster fork` ended before it had superseded that parent.
+func (s *selection) findUnreplacedParent(clusterID event.ClusterID) (parentID event.ClusterID, exists bool) {
+	manifest := s.manifests[clusterID]
+	parentID, err := event.ParseClusterID(manifest.ParentID)
+	return parentID, err == nil && manifest.AwaitsSuccession && !slices.Contains(s.listings[parentID].SuccessorIDs, clusterID)
+}
+
+// listUnreplacedAncestors returns the clusters that the selected one was to replace and has not, its parent first.
+func (s *selection) listUnreplacedAncestors() (ancestorIDs []event.ClusterID) {
+	for id, exists := s.findUnreplacedParent(s.clusterID); exists && !slices.Contains(ancestorIDs, id); id, exists = s.findUnreplacedParent(id) {
+		ancestorIDs = append(ancestorIDs, id)
+	}
+	return ancestorIDs
+}
+
+// listSuccessors returns the other clusters that a successor of the selected one supersedes: listUnreplacedAncestors,
+// and those that the archive shows to have replaced or begun to replace any of them, or one of those in turn.
 func (s *selection) listSuccessors() []event.ClusterID {
-	foundIDs := []event.ClusterID{s.clusterID}
+	foundIDs := append([]event.ClusterID{s.clusterID}, s.listUnreplacedAncestors()...)
 	for i := 0; i < len(foundIDs); i++ {
 		parentID := foundIDs[i]
 		successorIDs := slices.Clone(s.listings[parentID].SuccessorIDs)

@@ -97,8 +97,14 @@ func (s *selection) listUnprovenLosses() []string {
 	if !slices.ContainsFunc(s.sources, func(current *source) bool { return current.survivor == nil || !current.survivor.IsCache }) {
 		losses = append(losses, "All sources are followers, whose caches do not show where the log ended.")
 	}
-	for _, successorID := range s.listSuccessors() {
-		losses = append(losses, fmt.Sprintf("Cluster %s has replaced cluster %s. Its own events are lost, unless you restore it instead.", successorID, s.clusterID))
+	for _, otherID := range s.listSuccessors() {
+		switch _, isUnfinished := s.findUnreplacedParent(otherID); {
+		case isUnfinished: // It has confirmed no write.
+		case slices.Contains(s.listUnreplacedAncestors(), otherID):
+			losses = append(losses, fmt.Sprintf("Cluster %s never superseded cluster %s, whose later events are lost, unless you restore it instead.", s.clusterID, otherID))
+		default:
+			losses = append(losses, fmt.Sprintf("Cluster %s has replaced cluster %s. Its own events are lost, unless you restore it instead.", otherID, s.clusterID))
+		}
 	}
 	return losses
 }

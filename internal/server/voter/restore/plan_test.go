@@ -109,6 +109,27 @@ func TestRestoreOfAReplacedClusterIsALoss(t *testing.T) {
 	requireRestoredLog(t, config, log)
 }
 
+func TestUnfinishedSuccessorReplacesNothing(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(10), newStore(t)
+	last, parentConfig := archive.NewManifestObject(uploadLog(t, store, log, 5).GetLast()), Config{Store: store, ClusterID: testClusterID}
+	successor := registerVoters(t, store, deriveSuccessorID(2, testClusterID, log))
+	manifest := archive.Manifest{ParentID: testClusterID.String(), Purpose: archive.PurposeSupersede, AwaitsSuccession: true, LastObject: last}
+	RequireNoError(t, successor.WriteManifest(t.Context(), manifest))
+	requireRestoredLog(t, parentConfig, log)
+	successorConfig := Config{Store: store, ClusterID: successor.ClusterID}
+	requireFailure(t, successorConfig, "never superseded cluster "+testClusterID.String())
+	selected := selection{clusterID: successor.ClusterID, manifests: map[event.ClusterID]archive.Manifest{successor.ClusterID: manifest}}
+	if supersededIDs := selected.buildLineage(archive.PurposeSupersede, &Result{}).ListSupersededIDs(); len(supersededIDs) != 2 || supersededIDs[1] != testClusterID {
+		t.Errorf("the restore supersedes %v, expected the unfinished successor and %s", supersededIDs, testClusterID)
+	}
+
+	// The record outdates the manifest.
+	RequireNoError(t, successor.RecordSuccession(t.Context(), testClusterID))
+	requireFailure(t, parentConfig, successor.ClusterID.String()+" has replaced")
+	requireRestoredLog(t, successorConfig, log)
+}
+
 func TestSupersedeIsRefusedWhileAVoterAnswers(t *testing.T) {
 	t.Parallel()
 	log, store := buildLog(10), newStore(t)
