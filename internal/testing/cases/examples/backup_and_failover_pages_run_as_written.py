@@ -41,7 +41,8 @@ def run_failover_page(old_cluster, follower, acknowledged):
     expect("rehearsal of" in run_block(plan, 2), "the plan does not list the rehearsal")
     advice = run_block(f"{plan.strip()} --cluster-id {old_cluster.id}", 2)
     os.environ |= {"OLD_ID": old_cluster.id, "END_OFFSET": re.search(r"--end-offset (\d+)", advice)[1]}
-    run_block(restore)
+    unproven = re.search(r"other events from offset (\d+) on", run_block(restore))
+    os.environ["COMMON_OFFSET"] = unproven[1] if unproven else os.environ["END_OFFSET"]
     for voter in new_cluster.voters:
         copy_directory("restored", voter.data_directory)
         run_block(f"DATA={voter.data_directory}\n{verify}")
