@@ -87,7 +87,7 @@ func (c *Client) examineVoterLocked(peer *voterPeer) error {
 
 // admitVoterLocked also sends the receipt key, with which a leader vouches for a relayed receipt.
 func (c *Client) admitVoterLocked(peer *voterPeer) {
-	peer.admission.isAdmitted, peer.foreignAddress = true, ""
+	peer.admission.isAdmitted, peer.foreignAddress, peer.hasFailedComparison = true, "", false
 	queueMessage(peer.conn, kindReceiptKey, (*wire.Encoder).PutRaw, c.receiptKey[:])
 	if c.config.ReportSlowness != nil {
 		_ = peer.conn.Queue(kindProbeRequest) // The queue is still almost empty.
@@ -96,7 +96,12 @@ func (c *Client) admitVoterLocked(peer *voterPeer) {
 }
 
 // checkLogPositionReplyLocked admits the voter if stated is the anchor that it was asked for.
-func (c *Client) checkLogPositionReplyLocked(peer *voterPeer, stated event.LogPosition) error {
+// If isUnreadable, stated only repeats the request, and so cannot outweigh a failed comparison.
+func (c *Client) checkLogPositionReplyLocked(peer *voterPeer, stated event.LogPosition, isUnreadable bool) error {
+	if isUnreadable && peer.hasFailedComparison {
+		return fmt.Errorf("%w: it failed the last comparison, and has trimmed or cannot read batch %d; if its data directory is right again, restart this member",
+			errForeignHistory, stated.Index)
+	}
 	if expected := peer.admission.requested; expected.Index == 0 || stated != expected {
 		return fmt.Errorf("%w: its batch %d has checksum %016x, expected batch %d with %016x",
 			errForeignHistory, stated.Index, stated.Checksum, expected.Index, expected.Checksum)

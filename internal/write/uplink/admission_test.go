@@ -104,3 +104,11 @@ type fixedLog struct {
 }
 
 func (l fixedLog) LogPosition() event.LogPosition { return l.position }
+
+func TestRepeatedPositionDoesNotOutweighFailedComparison(t *testing.T) {
+	anchor := event.LogPosition{Index: 5, EndOffset: 5}
+	peer := &voterPeer{hasFailedComparison: true, admission: voterAdmission{requested: anchor}}
+	if err := new(Client).checkLogPositionReplyLocked(peer, anchor, true); !isOtherHistory(err) || peer.admission.isAdmitted {
+		t.Errorf("the error is %v, and isAdmitted is %t; expected a refusal", err, peer.admission.isAdmitted)
+	}
+}

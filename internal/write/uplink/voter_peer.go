@@ -33,6 +33,8 @@ type voterPeer struct {
 	address string
 	// foreignAddress is where a process with this name last showed another history, until one is admitted.
 	foreignAddress string
+	// hasFailedComparison is true from a failed comparison of the logs at address until one succeeds.
+	hasFailedComparison bool
 	// The connected process has denied since disputedAt that it leads disputedTerm.
 	disputedTerm event.Term
 	disputedAt   clock.Instant
@@ -68,7 +70,7 @@ func (c *Client) updatePeers(ctx context.Context, group *sync.WaitGroup) {
 	}
 	for name, peer := range c.peers {
 		if peer.address != addresses[name] {
-			peer.address, peer.foreignAddress = addresses[name], ""
+			peer.address, peer.foreignAddress, peer.hasFailedComparison = addresses[name], "", false
 			peer.disconnect(errAddressChanged)
 			peer.redialNow.Notify()
 		} else if peer.conn == nil {
@@ -142,6 +144,9 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			peer.foreignAddress = voter.Address
+			if errors.Is(err, errForeignHistory) && peer.address == voter.Address {
+				peer.hasFailedComparison = true
+			}
 		}
 	}()
 

@@ -62,7 +62,7 @@ func (c *Client) handleVoterFrame(conn *transport.Conn, voter string, processNon
 			return err
 		}
 		c.applyInput(func(now clock.Instant) {
-			if err = c.checkLogPositionReplyLocked(c.peers[voter], stated); err == nil {
+			if err = c.checkLogPositionReplyLocked(c.peers[voter], stated, frame.Kind == kindLogPositionUnreadable); err == nil {
 				err = c.deliverAnnouncement(now, voter, c.peers[voter].admission.latest)
 			}
 		})
