@@ -39,6 +39,8 @@ type tieredLog struct {
 	trimCheckTerm atomic.Uint64
 	// retentionWarning, unless nil, is why the latest trim of this leader's retention was incomplete.
 	retentionWarning atomic.Pointer[string]
+	// blockingCursors, unless nil, stopped that trim.
+	blockingCursors atomic.Pointer[[]service.PassedCursor]
 	// checkpointer is nil without --archive.
 	checkpointer *archive.Checkpointer
 	// isPullSuspended is true while a checkpoint is to replace the batches that this voter lacks.

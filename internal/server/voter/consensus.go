@@ -60,6 +60,8 @@ type consensus struct {
 
 	wallClocks *wallClocks
 
+	timeAdvanceLimiter, blockingCursorLimiter reserveLimiter
+
 	writesQueued notify.Signal
 
 	mutex sync.Mutex

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
@@ -32,10 +33,24 @@ func mayUseWholeReserve(write event.StateWrite) bool {
 
 // submitWithinReserve is submitControlRecord, unless record would take the space that the remedies of full disks need.
 func (c *consensus) submitWithinReserve(record event.ControlRecord) error {
-	if c.getSummary().IsReserveExhausted && !mayUseWholeReserve(record.StateWrite) {
+	if !c.getSummary().IsReserveExhausted {
+		c.timeAdvanceLimiter.resetInterval()
+		c.blockingCursorLimiter.resetInterval()
+	} else if !mayUseWholeReserve(record.StateWrite) && !c.admitLimitedWrite(record.StateWrite) {
 		return errReserveExhausted
 	}
 	return c.submitControlRecord(record)
+}
+
+// admitLimitedWrite admits, at a falling rate, the writes that end a read with an end time, or move a cursor that stops the retention.
+func (c *consensus) admitLimitedWrite(write event.StateWrite) bool {
+	byteCount := len(write.Key) + len(write.Value)
+	if logstate.IsTimeAdvance(write) {
+		return c.timeAdvanceLimiter.admitWrite(time.Now(), byteCount)
+	}
+	hasKey := func(cursor service.PassedCursor) bool { return logstate.CursorPrefix+cursor.Name == write.Key }
+	blocking := c.tieredLog.blockingCursors.Load()
+	return blocking != nil && slices.ContainsFunc(*blocking, hasKey) && c.blockingCursorLimiter.admitWrite(time.Now(), byteCount)
 }
 
 func (s *storage) addDiskStatus(status *service.Status, dataDirectory string) {

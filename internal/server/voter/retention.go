@@ -25,6 +25,7 @@ func (t *tieredLog) maintainLedger(ctx context.Context) {
 		if !leadership.HasQuorum || leadership.Leader != t.host.Config.Name || t.getAppendRefusal() != nil {
 			uptime = 0
 			t.retentionWarning.Store(nil)
+			t.blockingCursors.Store(nil)
 			continue
 		}
 		// No uptime counts for two versions of the ledger, even if a write had an unknown outcome.
@@ -65,6 +66,7 @@ func (t *tieredLog) advanceLedger(ctx context.Context, ledger trimplan.Ledger, v
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
 	var warning *string
+	var blockingCursors []service.PassedCursor
 	if ledger.NeedsFirstTime(input) {
 		var err error
 		if input.FirstTime, err = t.findFirstTime(ctx, input.Trim.Last.EndOffset); err != nil {
@@ -82,10 +84,12 @@ func (t *tieredLog) advanceLedger(ctx context.Context, ledger trimplan.Ledger, v
 		case err != nil:
 			warning = new(fmt.Sprintf("the retention cannot trim the log, and retries: %v", err))
 		case len(result.BlockingCursors) > 0:
+			blockingCursors = result.BlockingCursors
 			warning = new(fmt.Sprintf("the retention stops at cursor %q, which has not read offset %d; run its reader, move or delete the cursor with `quorlog cursors`, or pass it with `quorlog trim --pass-cursor`",
 				result.BlockingCursors[0].Name, result.BlockingCursors[0].NextOffset))
 		}
 	}
+	t.blockingCursors.Store(&blockingCursors)
 	t.retentionWarning.Store(warning)
 }
 
