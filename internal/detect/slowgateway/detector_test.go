@@ -60,7 +60,7 @@ func (m *model) runFor(duration time.Duration, getDelay func(index int) time.Dur
 				member.echoAt = clock.Never
 			}
 			if probe, isDue := m.TakeProbe(m.now, member.Gateway, int(m.now.Sub(0)/tickInterval)%20 == index*7%20); isDue {
-				member.verdict.ObserveProbe(m.now, probe)
+				member.verdict.ObserveProbe(m.now, probe, member.Zone != "")
 				member.echoAt = m.now.Add(time.Millisecond + time.Duration(m.random.Int64N(2e6)) + getDelay(index))
 				m.probeCount++
 			}

@@ -43,12 +43,12 @@ func (v *HealthStatus) recordRoundTrip(roundTrip time.Duration) {
 	v.isDegraded = v.score == maxScore || v.isDegraded && v.score > 0
 }
 
-// ObserveProbe records a probe of the current leader. Its verdict applies only if the round trips are no steady distance.
-func (v *HealthStatus) ObserveProbe(now clock.Instant, probe Probe) {
+// ObserveProbe records a probe of the current leader. Unless the gateway has a zone, the verdict applies only if the round trips are no steady distance.
+func (v *HealthStatus) ObserveProbe(now clock.Instant, probe Probe, hasZone bool) {
 	if v.Latest = probe; probe.RoundTrip > 0 {
 		v.recordRoundTrip(probe.RoundTrip)
 	}
-	if !probe.IsSlow || !v.isDegraded {
+	if !probe.IsSlow || !hasZone && !v.isDegraded {
 		return
 	}
 	if now >= v.end {

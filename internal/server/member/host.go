@@ -108,6 +108,7 @@ func Open(config Config) (*Host, error) {
 	}
 	if config.Role == service.RoleGateway {
 		uplinkConfig.ReportSlowness, uplinkConfig.MaySuspendProcess = h.reportSlowness, true
+		uplinkConfig.HasZone = config.Zone != ""
 		uplinkConfig.GetPendingLimit = func() int { return int(config.Memory.ComputePendingBytes(budget.ClientDescriptors.CountHolders())) }
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)

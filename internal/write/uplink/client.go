@@ -28,6 +28,8 @@ type ClientConfig struct {
 	ListGateways func() (all, zonePeers []service.Endpoint)
 	// ReportSlowness is nil except on gateways. It gets each change of GetHealth's SlowEvidence, and must not call the Client.
 	ReportSlowness func(evidence string)
+	// HasZone is true if this member has a zone.
+	HasZone bool
 	// MaxPendingBytes and ClientWindowBytes are as in forward.Config.
 	MaxPendingBytes   int
 	ClientWindowBytes int

@@ -83,7 +83,7 @@ func (c *Client) echoProbe(conn *transport.Conn, voter string, payload []byte) e
 	defer c.mutex.Unlock()
 	if now := clock.Now(); voter == c.forwarder.GetLeadership().Leader {
 		c.verdict.ObserveLeader(now, voter)
-		c.verdict.ObserveProbe(now, probe)
+		c.verdict.ObserveProbe(now, probe, c.config.HasZone)
 		c.reportVerdictLocked(now)
 	}
 	return nil
