@@ -2,13 +2,11 @@
 """Steps: a retention stops at the cursor of a stopped reader, while three voters store 255 MB. Another program then leaves 150 MiB on each disk, so appends get 507.
 As the retention's warning advises, the operator moves the cursor to the end of the log. No cursor was saved on the full disks before.
 Expected (docs/operations.md, "Full disk"): cursors still work, so the retention frees the disks, and appends resume. With CONTROL=1 the program leaves 230 MiB, and appends get 507 too."""
-import os
-
 from harness import IS_CONTROL, QUORLOG, Cluster, expect, get_last_line, list_warnings, run_case, run_command, wait_until
 from lib_kafka import run_cli
 from lib_known import set_voter_count
 from lib_trim import append_large_events
-from lib_voters import MIB, get_filler_path, mount_disk, wait_for_disk_warning
+from lib_voters import MIB, fill_disks_until_refusal, mount_disk
 
 FREE_BYTES = (230 if IS_CONTROL else 150) * MIB
 
@@ -22,13 +20,7 @@ def check_appends_resume():
     run_cli(cluster, "cursors", "set", "billing", 0)
     run_cli(cluster, "config", "set", "retention", "2s")
     append_large_events(gateway, "scan", 255, 1_000_000)
-    for voter in cluster.voters:
-        status = os.statvfs(voter.data_directory)
-        with open(get_filler_path(voter), "wb") as filler:
-            os.posix_fallocate(filler.fileno(), 0, status.f_bavail * status.f_frsize - FREE_BYTES)
-    for voter in cluster.voters:
-        wait_for_disk_warning(voter)
-    wait_until(lambda: gateway.send_request("/v1/events", b"scan", {"Idempotency-Key": "refused"})[0] == 507, "an append to get 507")
+    fill_disks_until_refusal(cluster, gateway, FREE_BYTES)
     wait_until(lambda: "the retention stops at cursor" in str(list_warnings(cluster.voters)), "the retention's warning")
     result = run_command(QUORLOG, "cursors", "set", "billing", "end", "--servers", cluster.servers, "--timeout", "3s")
     expect(gateway.try_append(60 if result.returncode == 0 else 15), f"appends do not resume; `cursors set` exited with {result.returncode}: {get_last_line(result.stderr)}; "
