@@ -13,17 +13,12 @@
 The fix of hang-1901 lets such a directory recover, but both of its conditions failed. B's slot had never been verified under a higher number,
 and B's log was ahead of every commit position, although it was a prefix of three peers' logs.
 
-**Fix.** Each condition has a second proof, argued in `docs/safety.md`:
-
-- A confirmed peer has an epoch that all five slots stored, and the directory lacks it. Every intact directory lists such an epoch, which the model now checks.
-  A full list of 96 epochs proves nothing.
-- A confirmed peer states, with `FlagContainsLog`, that its log has the directory's last batch.
+**State.** Open. A fix gave each condition a second proof: a peer's complete epoch that the directory lacks, and a peer's statement that it has the directory's last batch.
+The first proof also holds for some intact directories, which lost an acknowledged event ([loss-3680](loss-3680-intact-voter-leaves-its-epoch.md)). So the fix was removed.
 
 **Rejected.** Accepting a log that is merely behind a peer's: that peer's uncommitted tail can be replaced by a log that a clone's wins against.
 Discarding the log of a proven lost disk: it may be the last copy if more than two disks are lost.
 
-**What remains** is a documented limit: an image with a dropped epoch whose last batch no peer has waits until it is emptied. The peers' warning blamed
-another voter's disk for that, and now names this remedy too.
+**Remedy.** Empty the directory of the voter that takes itself for a clone. The peers' warning names this remedy.
 
-**Tests.** `TestImageThatMissedAColdStartRecoversAfterAPowerCut`, with the planted bugs `missed-epoch-proves-no-image` and `peer-contains-every-log`.
-`TestImageWithADroppedEpochAndAnUnprovenBatchWaitsUntilItIsEmptied` tests the remedy. Its last batch used to be on two peers, which is now a proof, so it has a batch that only the image has.
+**Test.** `TestImageThatMissedAColdStartStallsAllVotersUntilItIsEmptied` shows the stall and tests the remedy.

@@ -38,11 +38,6 @@ func (e *Epochs) contains(epoch Epoch) bool {
 	return epoch <= firstEpoch || epoch == e.Current || slices.ContainsFunc(e.Known[:], epoch.matches)
 }
 
-// hasMissed reports whether every slot has stored epoch, but this directory has not. A full list proves nothing, because it may have evicted epoch.
-func (e *Epochs) hasMissed(epoch Epoch) bool {
-	return !epoch.isAttested() && !e.contains(epoch) && e.Known[maxKnownEpochCount-1] == 0
-}
-
 // merge adds lists, which each have their newest epoch first. It interleaves them, so that an outdated list displaces
 // no recent epoch, and evicts the oldest that are neither Current nor in inUse.
 func (e *Epochs) merge(inUse []Epoch, lists ...[]Epoch) {

@@ -22,8 +22,6 @@ type epochAnswer struct {
 	firstRound, lastRound uint64
 	// verifiedNumber is the highest under which the sender has heard this slot verified. An unconfirmed sender states 0.
 	verifiedNumber uint64
-	// hasVector is true if the sender stated its incarnation. One that has an epoch of its own does so only once it is confirmed.
-	hasVector bool
 	// origin takes the place of FlagGranted unless hasOwnEpoch.
 	origin originStatement
 }
@@ -39,8 +37,7 @@ func (r *Replica) sendEpochQueries() {
 
 func (r *Replica) handleEpochQuery(query *Message) {
 	isKnown := flagIf(r.state.Epochs.contains(query.Epoch), FlagGranted)
-	containsLog := flagIf(r.isEpochConfirmed() && r.hasOwnEpoch() && r.log.contains(query.Last), FlagContainsLog)
-	r.replyToProcess(query, Message{Kind: KindEpochReply, Round: query.Round, RequesterNonce: query.Nonce, Flags: isKnown | containsLog})
+	r.replyToProcess(query, Message{Kind: KindEpochReply, Round: query.Round, RequesterNonce: query.Nonce, Flags: isKnown})
 }
 
 func (r *Replica) handleEpochReply(reply *Message) {
@@ -68,7 +65,6 @@ func (r *Replica) recordEpochAnswer(reply *Message, round uint64) (isNew bool) {
 		*answer = epochAnswer{firstRound: r.epochProof.round}
 	}
 	answer.report, answer.lastRound, answer.verifiedNumber = r.newReport(reply), max(answer.lastRound, round), reply.VerifiedNumber
-	answer.hasVector = reply.Vector[reply.From].Number != 0
 	return isNew
 }
 
@@ -113,20 +109,16 @@ func (r *Replica) countDenials(predicate func(Flags) bool) int {
 }
 
 // mayLeaveEpoch reports whether a directory that a majority denies can continue as an empty one does, with its log.
-// The denials must prove it a lost disk. Its log must end with or behind a committed batch, so that it never wins against the log of an intact voter,
-// or be a prefix of a confirmed peer's log, so that it has no batch of a clone.
+// The denials must prove it a lost disk. Its log must end with or behind a committed batch, so that it never wins against the log of an intact voter.
 func (r *Replica) mayLeaveEpoch(reply *Message) bool {
 	isTrusted := func(flags Flags) bool { return flags.Has(FlagTrusted) }
 	isDeniedByTrustedPeers := isTrusted(reply.Flags) && r.countDenials(isTrusted) >= r.majority
 	isKnownImage := r.provesImage(&r.epochProof.answers[reply.From]) && r.countRecentAnswers(r.provesImage) >= r.majority
-	isLogHarmless := reply.Flags.Has(FlagContainsLog) || yieldsTo(r.log.getLast(), reply.Commit)
-	return (isDeniedByTrustedPeers || isKnownImage) && reply.Epoch != 0 && isLogHarmless
+	return (isDeniedByTrustedPeers || isKnownImage) && reply.Epoch != 0 && yieldsTo(r.log.getLast(), reply.Commit)
 }
 
-// provesImage reports whether a confirmed peer denies this directory, and either has heard its slot verified under a higher number,
-// or has a complete epoch that this directory lacks.
+// provesImage reports whether a confirmed peer denies this directory, and has heard its slot verified under a higher number.
 // That peer need not be trusted, so an image whose attested epoch a later cold start has dropped also recovers after a power cut.
 func (r *Replica) provesImage(answer *epochAnswer) bool {
-	hasMissedEpoch := answer.hasVector && r.state.Epochs.hasMissed(answer.epoch)
-	return !answer.flags.Has(FlagGranted) && (r.state.Vector[r.config.Self].Number < answer.verifiedNumber || hasMissedEpoch)
+	return !answer.flags.Has(FlagGranted) && r.state.Vector[r.config.Self].Number < answer.verifiedNumber
 }

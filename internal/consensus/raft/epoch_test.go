@@ -32,17 +32,3 @@ func TestOutdatedListEvictsNoRecentEpoch(t *testing.T) {
 		}
 	}
 }
-
-func TestFullListProvesNoMissedEpoch(t *testing.T) {
-	var epochs Epochs
-	const absentEpoch = Epoch(3)
-	for count := range maxKnownEpochCount {
-		if !epochs.hasMissed(absentEpoch) {
-			t.Fatalf("a list of %d epochs does not show that it missed epoch %d", count, absentEpoch)
-		}
-		epochs.merge(nil, []Epoch{Epoch(2*count + 5)})
-	}
-	if epochs.hasMissed(absentEpoch) {
-		t.Errorf("a full list shows that it missed epoch %d, which it may have evicted", absentEpoch)
-	}
-}

@@ -111,9 +111,6 @@ const (
 	FlagKnownLoss
 	// FlagReserveLow, on every message, is the sender's Health.IsReserveLow. Voters before wire.Version5 neither set nor read it.
 	FlagReserveLow
-	// FlagContainsLog, on KindEpochReply, means that the sender is confirmed in an epoch of its own, and that its log
-	// contains the query's Last. Voters before wire.Version5 neither set nor read it.
-	FlagContainsLog
 
 	// FlagReportedIncarnation, on every kind but KindBootstrap, means that the sender's own entry in Vector
 	// is what a peer reported.

@@ -91,8 +91,9 @@ func TestImageWithADroppedEpochRecoversAfterAPowerCut(t *testing.T) {
 	}
 }
 
-// This is hang-2260. The slot of C has not been verified since the image, and no peer's disk shows that the last batch of C is committed.
-func TestImageThatMissedAColdStartRecoversAfterAPowerCut(t *testing.T) {
+// This shows hang-2260, which is open: expectNoElection fails once it is fixed.
+// The slot of C has not been verified since the image, and no peer's disk shows that the last batch of C is committed.
+func TestImageThatMissedAColdStartStallsAllVotersUntilItIsEmptied(t *testing.T) {
 	for name, listWipedVoters := range wipesBesideC {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -101,11 +102,26 @@ func TestImageThatMissedAColdStartRecoversAfterAPowerCut(t *testing.T) {
 				directory := s.dropEpochOfC(vfs.NewMemory())
 				applyToEach((*voter).wipeDisk, listWipedVoters(s)...)
 				s.restartAllWithDirectoryOfC(directory)
+				s.expectNoElection()
+				s.expectWaitReason(s.c, raft.WaitReasonClonedDirectory)
+				s.c.restartWiped()
 				s.waitForVerification(s.voters...)
 				s.commitAppend("next")
 			})
 		})
 	}
+}
+
+// No peer's disk shows that the last batch of C is committed, so that batch may be a clone's.
+func TestImageWithADroppedEpochAndAnUnprovenCommitWaitsUntilItIsEmptied(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.restartAllWithDirectoryOfC(s.dropAttestedEpoch())
+		s.expectNoElection()
+		s.expectWaitReason(s.c, raft.WaitReasonClonedDirectory)
+		s.c.restartWiped()
+		s.waitForVerification(s.voters...)
+		s.commitAppend("next")
+	})
 }
 
 // No peer has the last batch of C, so that batch may be a clone's.

@@ -30,9 +30,11 @@ var plantedDriverBugs = []plantedDriverBug{
 	{plantedBug{"fdatasync-error-is-ignored", "storage/vfs/os.go",
 		"unix.Fdatasync)", "func(descriptor int) error { _ = unix.Fdatasync(descriptor); return nil })"}, failedSyncTest},
 	// The bug starts after the test's set-up, because a false commit of a control batch can make the leader panic.
+	// So can the next batch, which states the false commit. That would end the process before its receipt has left.
 	{plantedBug{"proposal-is-acknowledged", "server/voter/consensus.go",
-		"c.commitTimer.RecordProposal(now, batch.LogPosition())",
-		"if batch.LogPosition().EndOffset > 1 { c.pipeline.ApplyControl(node.Control{Kind: node.ControlCommit, LogPosition: batch.LogPosition()}) }"}, stalledSyncTest},
+		"if isAccepted = c.replica.Propose(now, batch); isAccepted {",
+		"defer func() { _ = recover() }(); if isAccepted = c.replica.Propose(now, batch); isAccepted { " +
+			"if batch.LogPosition().EndOffset > 1 { c.pipeline.ApplyControl(node.Control{Kind: node.ControlCommit, LogPosition: batch.LogPosition()}) };"}, stalledSyncTest},
 	{plantedBug{"written-batches-are-published", "server/voter/consensus.go",
 		"c.writesQueued.Notify()",
 		"c.writesQueued.Notify(); for _, write := range effects.Writes { if c.node.Summary.Commit.EndOffset == 1 && len(write.Batches) > 0 { c.log.Publish(write.Batches) } }"}, stalledSyncTest},

@@ -12,7 +12,7 @@ import (
 // The search in this file covers only cold-start epochs. It lets any running voter take part in any step, and requires that:
 //
 //   - no clone's directory is confirmed;
-//   - every intact one can be, and lists each complete epoch that a peer has;
+//   - every intact one can be;
 //   - a voter that is verified after a power cut of all has an epoch that began after it, because a clone starts in that state.
 
 // epochSet has one bit for each epoch. Epoch 0 stands for raft's firstEpoch, which needs no witness here.
@@ -102,8 +102,6 @@ func (m *epochModel) findViolation(s *epochState) string {
 			return fmt.Sprintf("the clone's directory of voter %d is confirmed in %+v", name, *s)
 		case !own.isLost && !mayWait && !m.isConfirmed(s, name):
 			return fmt.Sprintf("the intact voter %d lacks witnesses in %+v", name, *s)
-		case !own.isLost && m.selectPeers(s, name, func(peer epochVoter) bool { return !peer.isClone && !peer.isAttested && !own.lists(peer.current) }) != 0:
-			return fmt.Sprintf("the intact voter %d lacks a peer's complete epoch in %+v", name, *s)
 		case own.isVerified && own.current <= s.powerCutEpoch:
 			return fmt.Sprintf("the verified voter %d has an epoch from before the power cut in %+v", name, *s)
 		}
