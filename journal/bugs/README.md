@@ -523,3 +523,29 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [wrong-3545-distant-kafkajs-fleet](wrong-3545-distant-kafkajs-fleet.md): kafkajs producers far from the voters stored records twice
 - [hang-3100-hang-3107-hang-3108-backlogs](hang-3100-hang-3107-hang-3108-backlogs.md): A backlog costs far more than the fault that caused it
 - [hang-3101-versioned-producers-collapse](hang-3101-versioned-producers-collapse.md): Many producers of new versioned keys collapse the goodput
+- [hang-2160-new-voter-without-batches-refuses-attestation](hang-2160-new-voter-without-batches-refuses-attestation.md): A new voter without batches refuses an attestation
+- [loss-3580-old-name-passes-recreated-group](loss-3580-old-name-passes-recreated-group.md): A name from an earlier trim passed a recreated group
+- [loss-3581-passed-partition-stays-unprotected](loss-3581-passed-partition-stays-unprotected.md): A recovered group stayed unprotected in its idle partitions
+- [hang-3582-named-cursor-stops-retention-again](hang-3582-named-cursor-stops-retention-again.md): Passing the cursor that the status named did not release the retention
+- [wrong-3583-wide-append-raises-partition-starts](wrong-3583-wide-append-raises-partition-starts.md): One wide append put complete consumers out of range
+- [wrong-3584-trimmed-period-ends-at-log-start](wrong-3584-trimmed-period-ends-at-log-start.md): A period whose end was trimmed ended at the start of the log
+- [loss-3600-unfinished-successor-counts-as-replacement](loss-3600-unfinished-successor-counts-as-replacement.md): An unfinished successor counts as the replacement
+- [loss-3601-copy-starts-after-the-common-history](loss-3601-copy-starts-after-the-common-history.md): The copy of lost events starts after the common history
+- [hang-3602-resent-kafka-record-stops-the-copy](hang-3602-resent-kafka-record-stops-the-copy.md): A resent Kafka record stops the copy of lost events
+- [hang-3603-superseded-cluster-fails-token-list](hang-3603-superseded-cluster-fails-token-list.md): `token list` fails on a superseded cluster
+- [wrong-3604-zero-cluster-id-skips-version-check](wrong-3604-zero-cluster-id-skips-version-check.md): A zero `cluster_id` skips the check of expected versions
+- [loss-3640-trimmed-clone-captures-gateway](loss-3640-trimmed-clone-captures-gateway.md): A gateway followed another history once that was trimmed
+- [hang-3641-read-until-on-full-disks](hang-3641-read-until-on-full-disks.md): A read with an end time never ended on full disks
+- [hang-3642-retention-behind-cursor-on-full-disks](hang-3642-retention-behind-cursor-on-full-disks.md): On full disks, the cursor that stopped the retention could not move
+- [promise-3643-slow-gateway-after-leader-changes](promise-3643-slow-gateway-after-leader-changes.md): A slow gateway was ready for good after a few changes of leader
+- [loss-3680-intact-voter-leaves-its-epoch](loss-3680-intact-voter-leaves-its-epoch.md): An intact voter left its epoch, and then confirmed a clone's directories
+- [loss-3700-year-in-group-id](loss-3700-year-in-group-id.md): The retention removed unread records of a group with a year in its ID
+- [security-3701-padding-outlives-trim](security-3701-padding-outlives-trim.md): A retried event's bytes outlive its trim (open)
+- [wrong-3702-wrong-3709-last-batches-are-only-in-memory](wrong-3702-wrong-3709-last-batches-are-only-in-memory.md): Kafka records are stored twice after an index flush and a restart (open)
+- [wrong-3703-conflict-refuses-stored-records](wrong-3703-conflict-refuses-stored-records.md): A request ID conflict refuses Kafka records that are stored (open)
+- [wrong-3704-franz-repeats-log-after-restore](wrong-3704-franz-repeats-log-after-restore.md): franz-go reads the whole log again after a restore (open)
+- [wrong-3705-high-watermark-falls](wrong-3705-high-watermark-falls.md): Kafka's high watermark is too high by 1 in an outage (open)
+- [wrong-3706-copies-in-two-forms](wrong-3706-copies-in-two-forms.md): An import repeats Kafka records that two copies name differently (open)
+- [wrong-3707-eventsource-repeats-event](wrong-3707-eventsource-repeats-event.md): Node's eventsource repeats an event after a cut inside its id line (open)
+- [security-3708-clients-accept-cross-signed-certificates](security-3708-clients-accept-cross-signed-certificates.md): Clients accept old certificates if the new CA has cross-signed the old one (open)
+- [wrong-3710-append-hides-deleted-objects-of-rehearsal](wrong-3710-append-hides-deleted-objects-of-rehearsal.md): One append made `cluster create` succeed on a rehearsal without its first events
