@@ -549,3 +549,6 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [wrong-3707-eventsource-repeats-event](wrong-3707-eventsource-repeats-event.md): Node's eventsource repeats an event after a cut inside its id line (open)
 - [security-3708-clients-accept-cross-signed-certificates](security-3708-clients-accept-cross-signed-certificates.md): Clients accept old certificates if the new CA has cross-signed the old one (open)
 - [wrong-3710-append-hides-deleted-objects-of-rehearsal](wrong-3710-append-hides-deleted-objects-of-rehearsal.md): One append made `cluster create` succeed on a rehearsal without its first events
+- [wrong-3660-repeated-create-fails-in-archive-outage](wrong-3660-repeated-create-fails-in-archive-outage.md): A repeated `cluster create` on a running rehearsal fails in an outage of the archive (open)
+- [hang-3661-random-group-id-stops-retention](hang-3661-random-group-id-stops-retention.md): Groups with random IDs stopped the retention
+- [loss-3662-passed-partition-with-offset-stays-unprotected](loss-3662-passed-partition-with-offset-stays-unprotected.md): A recovered group stayed unprotected in an idle partition with an offset

@@ -126,16 +126,15 @@ func (t *tieredLog) listSubscriptions(ctx context.Context, commit event.LogPosit
 
 var (
 	consoleGroupID = regexp.MustCompile(`^console-consumer-[0-9]+$`)
-	hexWord        = regexp.MustCompile(`(?:^|[^0-9a-z])([0-9a-f]{8,})\b`)
+	hexWord        = regexp.MustCompile(`\b[0-9a-f]{8,}\b`)
 	mixedHexDigits = regexp.MustCompile(`[0-9][a-f]+[0-9]|[a-f][0-9]+[a-f]`)
 )
 
 // isRandomGroupID reports whether group has a part that no person would choose. It is stricter than logstate.GetCursorPattern,
 // because a false result only stops the retention with a warning, and a true one lets it remove unread records.
 func isRandomGroupID(group string) bool {
-	return consoleGroupID.MatchString(group) || slices.ContainsFunc(hexWord.FindAllStringSubmatch(strings.ToLower(group), -1), func(match []string) bool {
-		return mixedHexDigits.MatchString(match[1])
-	})
+	words := hexWord.FindAllString(strings.ReplaceAll(strings.ToLower(group), "_", "-"), -1)
+	return consoleGroupID.MatchString(group) || slices.ContainsFunc(words, mixedHexDigits.MatchString)
 }
 
 // inspectState calls inspect once this voter's state covers commit.

@@ -20,7 +20,7 @@ const (
 	rewoundFlag       = 0x40
 )
 
-// passEndFlag needs feature level 5, and means that the value ends with PassEndOffset.
+// passEndFlag needs feature level 5, and means that the value ends with PassEndOffset and PassIndex.
 const passEndFlag = 0x80
 
 // CursorValue has the fields of service.Cursor that the value of a key under CursorPrefix holds, without its attachment.
@@ -31,13 +31,14 @@ type CursorValue struct {
 	IsPassed         bool
 	IsMovedByAppend  bool
 	IsRewound        bool
-	// PassEndOffset needs HasNoKafkaOffset and IsPassed. Once the group has saved another cursor, the pass covers only the events before it.
+	// PassEndOffset and PassIndex need IsPassed. Once the group has saved another cursor after PassIndex, the pass covers only the events before PassEndOffset.
 	PassEndOffset event.Offset
+	PassIndex     event.Index
 }
 
 // Encode returns:
 //
-//	version and flags u8 | next offset uvarint | [owner bytes] | [pass end offset uvarint]
+//	version and flags u8 | next offset uvarint | [owner bytes] | [pass end offset uvarint | pass index uvarint]
 func (v CursorValue) Encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{unownedValueVersion}}
 	encoder.PutUvarint(uint64(v.NextOffset))
@@ -60,6 +61,7 @@ func (v CursorValue) Encode() []byte {
 	if v.PassEndOffset > 0 {
 		encoder.Buffer[0] |= passEndFlag
 		encoder.PutUvarint(uint64(v.PassEndOffset))
+		encoder.PutUvarint(uint64(v.PassIndex))
 	}
 	return encoder.Buffer
 }
@@ -84,7 +86,7 @@ func DecodeCursorValue(value []byte) (CursorValue, error) {
 		}
 	}
 	if header&passEndFlag != 0 {
-		decoded.PassEndOffset = event.Offset(decoder.ReadUvarint())
+		decoded.PassEndOffset, decoded.PassIndex = event.Offset(decoder.ReadUvarint()), event.Index(decoder.ReadUvarint())
 	}
 	return decoded, decoder.Finish()
 }

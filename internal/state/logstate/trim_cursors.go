@@ -54,18 +54,24 @@ func (m *Machine) listLosingReaders(record TrimRecord) (passed []service.PassedC
 	}
 	lastSaveIndexes := map[string]event.Index{}
 	for name, value := range m.iterateCursors {
+		if group, _, _ := ParseCursorName(name); !value.HasNoKafkaOffset {
+			lastSaveIndexes[group] = max(lastSaveIndexes[group], m.entries[CursorPrefix+name].Version)
+		}
+	}
+	for name, value := range m.iterateCursors {
 		// Such a cursor remains only for its owner.
 		if value.HasNoKafkaOffset {
 			continue
 		}
 		group, topic, partition := ParseCursorName(name)
-		lastSaveIndexes[group] = max(lastSaveIndexes[group], m.entries[CursorPrefix+name].Version)
 		change := wholeLog
 		if changes := getChanges(topic); int(partition) < len(changes) && topic != event.WholeLogTopic {
 			change, subscriptions[Subscription{group, topic}] = changes[partition], true
 		}
-		if !value.IsPassed && change.isLossAt(value.NextOffset) {
-			passed = append(passed, service.PassedCursor{Name: name, NextOffset: value.NextOffset})
+		nextOffset := max(value.NextOffset, value.PassEndOffset)
+		isPassed := value.IsPassed && (name == group || lastSaveIndexes[group] <= value.PassIndex)
+		if !isPassed && change.isLossAt(nextOffset) {
+			passed = append(passed, service.PassedCursor{Name: name, NextOffset: nextOffset})
 		}
 	}
 	for subscription := range subscriptions {
@@ -124,7 +130,11 @@ func (m *Machine) markPassedCursors(passed []service.PassedCursor, names []strin
 			value = CursorValue{NextOffset: cursor.NextOffset, Owner: owner, HasNoKafkaOffset: true}
 		}
 		if value.HasNoKafkaOffset {
-			entry.Version, value.PassEndOffset = m.logPosition.Index, m.logPosition.EndOffset
+			entry.Version = m.logPosition.Index
+		}
+		// The pass of a plain cursor ends only with its own save.
+		if value.HasNoKafkaOffset || cursor.Name != group {
+			value.PassEndOffset, value.PassIndex = m.logPosition.EndOffset, m.logPosition.Index
 			// A second pass by the cursor's own name states that the group does not read the partition.
 			if value.IsPassed && slices.Contains(names, cursor.Name) {
 				value.PassEndOffset = math.MaxInt64

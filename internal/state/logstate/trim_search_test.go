@@ -26,7 +26,7 @@ type trimModel struct {
 	// cursors has the readers' offsets, and isPassed those from which a trim has removed events.
 	cursors  map[string]event.Offset
 	isPassed map[string]bool
-	// passEnds has the end of the log at which a trim passed a partition without an offset, and resumedFrom those whose group has saved a cursor since.
+	// passEnds has the end of the log at which a trim passed a group's partition, and resumedFrom those whose group has saved a cursor since.
 	passEnds, resumedFrom map[string]event.Offset
 	// isExact holds while each search has been complete.
 	isExact bool
@@ -90,8 +90,10 @@ func (m *trimModel) listLosingReaders(startOffset event.Offset) (names []string)
 			}
 		}
 	}
-	maps.Copy(readers, m.resumedFrom)
 	maps.Copy(readers, m.cursors)
+	for name, offset := range m.resumedFrom {
+		readers[name] = max(offset, m.cursors[name])
+	}
 	for name, nextOffset := range readers {
 		if _, topic, partition := ParseCursorName(name); !m.isPassed[name] && m.findEnd(topic, partition, max(nextOffset, m.trim.Last.EndOffset), startOffset) > 0 {
 			names = append(names, name)
@@ -151,7 +153,7 @@ func TestTrimsOfLevel5KnowWhatEachReaderLoses(t *testing.T) {
 				m.commitRecords(nil, m.newRecord(TrimKey, record.Encode()))
 				for _, name := range actual {
 					m.isPassed[name] = true
-					if _, hasOffset := m.cursors[name]; !hasOffset {
+					if _, hasOffset := m.cursors[name]; !hasOffset || strings.Contains(name, "@") {
 						m.passEnds[name] = m.logPosition.EndOffset
 					}
 				}
@@ -228,7 +230,7 @@ func TestTrimProtectsSubscriptionsAndIgnoresRemovedKafkaOffsets(t *testing.T) {
 		t.Errorf("the trim lists %q, expected only the running group", actual)
 	}
 	m.commitRecords(nil, m.newRecord(TrimKey, record.Encode()))
-	m.expectValue(CursorPrefix+"running@scans:3", CursorValue{Owner: "app", HasNoKafkaOffset: true, IsPassed: true, PassEndOffset: 2}.Encode())
+	m.expectValue(CursorPrefix+"running@scans:3", CursorValue{Owner: "app", HasNoKafkaOffset: true, IsPassed: true, PassEndOffset: 2, PassIndex: 6}.Encode())
 }
 
 func TestTrimRecordOmitsTheTopicsThatDoNotFit(t *testing.T) {
@@ -253,7 +255,7 @@ func TestTrimThatPassesACursorEndsItsRewind(t *testing.T) {
 		m.commitRecords(nil, m.newRecord(CursorPrefix+name, CursorValue{IsRewound: true}.Encode()))
 	}
 	m.commitRecords(nil, m.newRecord(TrimKey, m.planTrim(TrimRecord{Last: m.batches[0].LogPosition(), NamedCursors: []string{"group"}}, 0).Encode()))
-	m.expectValue(CursorPrefix+"group@scans:0", CursorValue{IsPassed: true}.Encode())
+	m.expectValue(CursorPrefix+"group@scans:0", CursorValue{IsPassed: true, PassEndOffset: 2, PassIndex: 5}.Encode())
 	m.expectValue(CursorPrefix+"group@scans:1", CursorValue{IsRewound: true}.Encode())
 }
 

@@ -23,7 +23,7 @@ var plantedTrimBugs = []plantedBug{
 
 // plantedReaderBugs must each fail TestTrimsOfLevel5KnowWhatEachReaderLoses.
 var plantedReaderBugs = []plantedBug{
-	{"cursor-below-the-start-is-passed", "state/logstate/trim_cursors.go", "!value.IsPassed && change.isLossAt", "value.NextOffset >= change.previous && change.isLossAt"},
+	{"cursor-below-the-start-is-passed", "state/logstate/trim_cursors.go", "!isPassed && change.isLossAt", "(isPassed || true) && value.NextOffset >= change.previous && change.isLossAt"},
 	{"partition-without-commit-has-no-reader", "state/logstate/trim_cursors.go", "!exists || value.HasNoKafkaOffset", "exists && value.HasNoKafkaOffset"},
 }
 
