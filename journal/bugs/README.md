@@ -552,3 +552,4 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [wrong-3660-repeated-create-fails-in-archive-outage](wrong-3660-repeated-create-fails-in-archive-outage.md): A repeated `cluster create` on a running rehearsal fails in an outage of the archive (open)
 - [hang-3661-random-group-id-stops-retention](hang-3661-random-group-id-stops-retention.md): Groups with random IDs stopped the retention
 - [loss-3662-passed-partition-with-offset-stays-unprotected](loss-3662-passed-partition-with-offset-stays-unprotected.md): A recovered group stayed unprotected in an idle partition with an offset
+- [hang-3663-slow-index-blocks-first-kafkajs-send](hang-3663-slow-index-blocks-first-kafkajs-send.md): With slow index reads, a kafkajs producer's first send timed out at every retry

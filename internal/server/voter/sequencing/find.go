@@ -3,6 +3,7 @@ package sequencing
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -16,13 +17,17 @@ import (
 // with a quorum first. It fails with problem.NotLeader when the voter does not lead.
 // A result of event.FormatKafkaBatchStart finds the batch of dedup.Index.FindKafkaBatchBeforeGap,
 // and one of event.FormatKafkaRange the first stored batch of its range.
-func (p *Pipeline) FindRequest(ctx context.Context, requestID string) (receipt event.Receipt, err error) {
-	for _, candidate := range event.ExpandKafkaRange(requestID) {
-		if receipt, err = p.findRequest(ctx, candidate, nil); !errors.Is(err, problem.NotFound) {
-			break
-		}
+func (p *Pipeline) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
+	candidates := event.ExpandKafkaRange(requestID)
+	receipts, errs := make([]event.Receipt, len(candidates)), make([]error, len(candidates))
+	// The lookups share the deadline of ctx, and each may wait for the disk.
+	var lookups sync.WaitGroup
+	for i, candidate := range candidates {
+		lookups.Go(func() { receipts[i], errs[i] = p.findRequest(ctx, candidate, nil) })
 	}
-	return receipt, err
+	lookups.Wait()
+	first := max(0, slices.IndexFunc(errs, func(err error) bool { return !errors.Is(err, problem.NotFound) }))
+	return receipts[first], errs[first]
 }
 
 // FindRequestAt implements service.OffsetFinder, on the conditions of FindRequest.
