@@ -35,7 +35,7 @@ func TestPublicTypesHaveAllFieldsExceptInternalOnes(t *testing.T) {
 	}{
 		{Record{}, event.Record{}, nil},
 		{ReadRequest{}, service.ReadRequest{}, []string{"OmitsEvents"}},
-		{Cursor{}, service.Cursor{}, []string{"KafkaMetadata", "IsPassed", "IsMovedByAppend", "IsRewound"}},
+		{Cursor{}, service.Cursor{}, []string{"KafkaMetadata", "IsPassed", "PassEndOffset", "PassIndex", "IsMovedByAppend", "IsRewound"}},
 		{CursorStatus{}, service.CursorStatus{}, nil},
 		{Topic{}, service.Topic{}, []string{"KafkaConfigs"}},
 		{Status{}, service.Status{}, []string{"Origin"}},

@@ -22,6 +22,9 @@ type Cursor struct {
 	KafkaMetadata string `json:"-"`
 	// IsPassed means that a trim which named the cursor has removed events that it had not read, and that it has not been saved since.
 	IsPassed bool `json:"-"`
+	// PassEndOffset and PassIndex limit the pass of a Kafka group's cursor, as in logstate.CursorValue.
+	PassEndOffset event.Offset `json:"-"`
+	PassIndex     event.Index  `json:"-"`
 	// IsMovedByAppend means that an append's event.CursorMove has set NextOffset.
 	IsMovedByAppend bool `json:"-"`
 	// IsRewound means that an API other than Kafka's has set NextOffset to 0, and that no trim has passed the cursor since.

@@ -139,7 +139,7 @@ func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (
 		written.HasNoKafkaOffset = write.RemovesKafkaOffset || current.HasNoKafkaOffset && isOwnerChange
 		if isOwnerChange && !write.RemovesKafkaOffset {
 			written.KafkaMetadata, written.IsPassed, written.IsMovedByAppend = current.KafkaMetadata, current.IsPassed, current.IsMovedByAppend
-			written.IsRewound = current.IsRewound
+			written.IsRewound, written.PassEndOffset, written.PassIndex = current.IsRewound, current.PassEndOffset, current.PassIndex
 		}
 	}
 	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence}

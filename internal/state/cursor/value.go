@@ -12,7 +12,7 @@ import (
 func encodeValue(stored service.Cursor) []byte {
 	value := logstate.CursorValue{
 		NextOffset: stored.NextOffset, Owner: stored.Owner, HasNoKafkaOffset: stored.HasNoKafkaOffset, IsPassed: stored.IsPassed, IsMovedByAppend: stored.IsMovedByAppend,
-		IsRewound: stored.IsRewound,
+		IsRewound: stored.IsRewound, PassEndOffset: stored.PassEndOffset, PassIndex: stored.PassIndex,
 	}
 	return logstate.Attach(value.Encode(), []byte(stored.KafkaMetadata))
 }
@@ -26,6 +26,6 @@ func decodeCursor(entry service.StateEntry) (service.Cursor, error) {
 	}
 	return service.Cursor{
 		Name: name, NextOffset: value.NextOffset, Version: entry.Version, Owner: value.Owner, HasNoKafkaOffset: value.HasNoKafkaOffset, KafkaMetadata: string(attachment),
-		IsPassed: value.IsPassed, IsMovedByAppend: value.IsMovedByAppend, IsRewound: value.IsRewound,
+		IsPassed: value.IsPassed, IsMovedByAppend: value.IsMovedByAppend, IsRewound: value.IsRewound, PassEndOffset: value.PassEndOffset, PassIndex: value.PassIndex,
 	}, nil
 }

@@ -87,6 +87,9 @@ func DecodeCursorValue(value []byte) (CursorValue, error) {
 	}
 	if header&passEndFlag != 0 {
 		decoded.PassEndOffset, decoded.PassIndex = event.Offset(decoder.ReadUvarint()), event.Index(decoder.ReadUvarint())
+		if decoded.PassEndOffset == 0 {
+			decoder.Failf("a cursor with the flag %#x has the pass end offset 0", passEndFlag)
+		}
 	}
 	return decoded, decoder.Finish()
 }
